@@ -7,7 +7,7 @@ type Acknowledgements struct {
 	offsets map[view.MemberID]uint64
 }
 
-// RequestAcknowledgements sends each peer a frame, which that one acknowledges only once it has the node's present view.
+// RequestAcknowledgements sends each other server a frame, which that one acknowledges only once it has the node's present view.
 func (e *Engine) RequestAcknowledgements() Acknowledgements {
 	awaited := Acknowledgements{offsets: make(map[view.MemberID]uint64)}
 	for _, member := range e.node.View.Members {
@@ -29,7 +29,7 @@ func (e *Engine) HasAcknowledgements(awaited Acknowledgements) bool {
 	return true
 }
 
-// ProbePeers makes each silent peer a suspect, even one to which the node has nothing else to send.
+// ProbePeers makes each silent server a suspect, even one to which the node has nothing else to send.
 func (e *Engine) ProbePeers() {
 	for _, member := range e.node.View.Members {
 		if e.node.MayBeRunning(member.ID) {

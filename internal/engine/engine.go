@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
@@ -130,9 +131,25 @@ func (e *Engine) SetServiceLease(deadline time.Duration) { e.node.ServiceLeaseDe
 // GetSuspects returns the peers that leave the node's messages unanswered. The result does not change afterwards.
 func (e *Engine) GetSuspects() []view.MemberID { return e.node.Network.Suspects }
 
-// ApplyView moves to a later view that contains the node.
+// HasSilentServers reports whether a server without a successor is a suspect or demoted.
+func (e *Engine) HasSilentServers() bool {
+	links := e.node.Network
+	return len(links.SuspectedServers) > 0 || slices.ContainsFunc(links.Demoted, links.MayBeRunning)
+}
+
+// ApplyView moves to a later view that contains the node. One of the same epoch takes time only for the workers that differ.
 func (e *Engine) ApplyView(next *view.View) {
 	e.startForegroundStep()
+	previous := e.node.View
+	if next.Workers.Find(e.node.Self) != nil {
+		next = next.WithWorkers(next.Workers.Select(e.node.Self))
+	}
+	if next.Epoch == previous.Epoch {
+		e.node.SetWorkers(next)
+		e.master.ApplyWorkers()
+		e.recovery.ApplyWorkers(previous)
+		return
+	}
 	e.recovery.ApplyView(next)
 	e.rebalancer.RecordViewChange()
 	e.node.Activity.LastActiveAt, e.nextHousekeepingAt = e.node.Now, e.node.Now
@@ -140,15 +157,18 @@ func (e *Engine) ApplyView(next *view.View) {
 
 // SetCapBytes changes the memory cap, or returns the reason for which that needs a restart.
 func (e *Engine) SetCapBytes(capBytes int64) error {
-	memory, members := &e.node.Memory, e.node.View.Members
-	minBytes := max(MinCapBytes, placement.ComputeMinCap(len(members)))
+	memory, linkCount := &e.node.Memory, len(e.node.View.Members)
+	if !e.node.IsWorker {
+		linkCount += e.node.View.Workers.Len()
+	}
+	minBytes := max(MinCapBytes, placement.ComputeMinCap(linkCount))
 	maxBytes := min(node.MaxCapGrowth*e.firstCapBytes, MaxCapBytes)
 	if capBytes < minBytes || capBytes > maxBytes {
 		return fmt.Errorf("a memory cap of %d bytes is outside %d to %d, the range of the running node",
 			capBytes, minBytes, maxBytes)
 	}
 	// Freed memory may stay resident, so the peak is what must fit.
-	if admissionBytes := placement.ComputeWatermarks(capBytes, members).Admission; capBytes < memory.CapBytes &&
+	if admissionBytes := e.node.ComputeWatermarks(capBytes).Admission; capBytes < memory.CapBytes &&
 		(memory.PeakBytes > capBytes || !memory.CanAllocate(0, admissionBytes)) {
 		return fmt.Errorf("a memory cap of %d bytes is too low for the %d bytes in use and the peak of %d",
 			capBytes, memory.GetUsedBytes(), memory.PeakBytes)

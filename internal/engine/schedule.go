@@ -46,7 +46,7 @@ func (e *Engine) Run() time.Duration {
 		e.runHousekeeping()
 	}
 	if host.Network.CanCheckSilence() && host.Network.CheckSilence() {
-		host.Loads.Suspects = host.Network.Suspects
+		host.Loads.Suspects = host.Network.SuspectedServers
 		e.master.RetrySilentWaits()
 		e.requester.ResumeHeldBackGroups()
 	}
@@ -97,15 +97,17 @@ func (e *Engine) runHousekeeping() {
 	e.startBackgroundStep()
 	host.Activity.Update(host.Now)
 	if e.master.HasTransitions() || e.queries.HasQueries() || e.recovery.CountRecovering() > 0 ||
-		host.Network.HasSilentMembers() {
+		host.Network.HasSilentServers() {
 		host.Activity.LastActiveAt = host.Now
 	}
 	host.Network.CheckLinks(host.FailureTimeout)
 	if host.CanServe() {
 		e.recovery.RunHousekeeping()
-		e.directory.RunHousekeeping()
-		e.master.RunHousekeeping()
-		e.rebalancer.RunHousekeeping()
+		if !host.IsWorker {
+			e.directory.RunHousekeeping()
+			e.master.RunHousekeeping()
+			e.rebalancer.RunHousekeeping()
+		}
 		e.requester.RetryRefused()
 		e.requester.RepeatInquiries()
 		e.requester.RepeatProtections()

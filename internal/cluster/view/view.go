@@ -14,6 +14,9 @@ const (
 	// MaxEpoch is the largest epoch that fits in a positive 63-bit sequence number.
 	MaxEpoch = 1<<(63-CounterBits) - 1
 
+	// MaxMemberCount bounds the servers and workers of a cluster.
+	MaxMemberCount = 4096
+
 	// DefaultShardCount is the number of directory shards of a new cluster.
 	DefaultShardCount = 4096
 )

@@ -142,9 +142,11 @@ func (d *Directory) chooseTarget(entry *entryRecord, users peer.MemberList) view
 	case entry.cellCount == 0 && entry.attemptCount == 0:
 		return d.Self
 	}
-	holders := make([]view.MemberID, users.Len())
-	for index := range holders {
-		holders[index] = users.Get(index)
+	var holders []view.MemberID
+	for index := range users.Len() {
+		if user := users.Get(index); !d.Network.IsWorker(user) {
+			holders = append(holders, user)
+		}
 	}
 	bytes := store.ToBytes(int(entry.cellCount))
 	if target := d.Placement.ChooseRebuildTarget(holders, bytes, int(entry.attemptCount), d.Now); target != 0 {

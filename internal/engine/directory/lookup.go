@@ -88,6 +88,9 @@ func (d *Directory) createGroupForLookup(lookup *peer.Lookup) {
 			Directory: d.Self, User: lookup.Requester,
 			AcceptsMastership: lookup.AcceptsMastership && !d.Network.IsDemoted(lookup.Requester),
 		}
+		if d.Network.IsWorker(use.User) {
+			use.User = 0
+		}
 		master = d.Placement.ChooseFirstMaster(use, d.Now)
 	}
 	if master == d.Self && !d.isWitnessed(lookup.Hash) {

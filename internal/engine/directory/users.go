@@ -65,6 +65,9 @@ func (d *Directory) listUsers(groupCell arena.Cell) peer.MemberList {
 		for _, member := range d.View.Members {
 			d.userBuffer = d.userBuffer.Append(member.ID)
 		}
+		for worker := range d.View.Workers.All() {
+			d.userBuffer = d.userBuffer.Append(worker.ID)
+		}
 		return d.userBuffer
 	}
 	for slot := range d.eachSlot(entry) {

@@ -6,8 +6,9 @@
 // sender retains every byte until it is acknowledged and starts each connection
 // at the first retained one; the receiver skips the bytes that it already has.
 //
-// A frame is: body length (2 bytes), the sender's Lamport clock (8), the number
-// of stream bytes that the sender has processed (7), its window (1), and the body.
+// A frame is: body length (2 bytes), the sender's Lamport clock (8), a status (8), and the body. From its lowest bit, the
+// status has the number of stream bytes that the sender has processed, its worker version and its window. The first
+// two are truncated, and the receiver completes them from its own values.
 package link
 
 import (
@@ -17,8 +18,9 @@ import (
 
 const (
 	frameHeaderLength = 18
-	// The window is the upper byte of the field with the offset.
-	windowShift = 56
+	// The positions of the worker version and of the window in a frame's status.
+	versionShift, windowShift = 32, 62
+	windowBits                = 64 - windowShift
 	// PreambleLength is the number of bytes before the first frame of a connection.
 	PreambleLength = 8
 	chunkSize      = 2 << 10
@@ -34,7 +36,9 @@ const (
 type Node struct {
 	// Clock is the node's Lamport clock. Each frame carries its value.
 	Clock uint64
-	// Window is what the node advertises in each frame. The links do not interpret it.
+	// WorkerVersion is the latest version of the worker table that the node has heard of. Each frame carries it.
+	WorkerVersion uint32
+	// Window, which is below 4, is what the node advertises in each frame. The links do not interpret it.
 	Window uint8
 	// BufferBytes is the memory that the links hold.
 	BufferBytes int
@@ -62,6 +66,12 @@ func (n *Node) freeChunk(chunk []byte) {
 	}
 }
 
+// completeWorkerVersion returns the later of WorkerVersion and the version whose low bits a frame has carried.
+func (n *Node) completeWorkerVersion(lowBits uint32) uint32 {
+	lead := int32((lowBits-n.WorkerVersion)<<windowBits) >> windowBits
+	return n.WorkerVersion + uint32(max(lead, 0))
+}
+
 // Trim releases the chunks that are kept for reuse.
 func (n *Node) Trim() {
 	n.BufferBytes -= len(n.freeChunks) * chunkSize
@@ -70,9 +80,9 @@ func (n *Node) Trim() {
 
 // Receiver consumes the frames of a Link.
 type Receiver interface {
-	// CanReceive reports whether a frame with the given clock can be processed
+	// CanReceive reports whether a frame with the given clock and worker version can be processed
 	// now. If not, it and all later frames wait for Link.Resume.
-	CanReceive(clock uint64) bool
+	CanReceive(clock uint64, workerVersion uint32) bool
 	// ReceiveFrame processes a body of whole messages.
 	ReceiveFrame(clock uint64, body []byte) error
 }
@@ -195,7 +205,8 @@ func (l *Link) sealFrame() {
 	}
 	binary.LittleEndian.PutUint16(l.openFrame, uint16(len(l.openFrame)-frameHeaderLength))
 	binary.LittleEndian.PutUint64(l.openFrame[2:], l.node.Clock)
-	binary.LittleEndian.PutUint64(l.openFrame[10:], l.processedOffset|uint64(l.node.Window)<<windowShift)
+	status := uint64(uint32(l.processedOffset)) | uint64(l.node.WorkerVersion<<windowBits)<<(versionShift-windowBits)
+	binary.LittleEndian.PutUint64(l.openFrame[10:], status|uint64(l.node.Window)<<windowShift)
 	chunk := &l.chunks[len(l.chunks)-1]
 	*chunk = (*chunk)[:len(*chunk)+len(l.openFrame)]
 	l.sealedOffset += uint64(len(l.openFrame))
@@ -331,16 +342,17 @@ func (l *Link) freeInput() {
 func (l *Link) processFrames(data []byte) (rest []byte, err error) {
 	for len(data) >= frameHeaderLength {
 		length := frameHeaderLength + int(binary.LittleEndian.Uint16(data))
-		clock := binary.LittleEndian.Uint64(data[2:])
-		if len(data) < length || !l.receiver.CanReceive(clock) {
+		clock, status := binary.LittleEndian.Uint64(data[2:]), binary.LittleEndian.Uint64(data[10:])
+		workerVersion := l.node.completeWorkerVersion(uint32(status >> versionShift))
+		if len(data) < length || !l.receiver.CanReceive(clock, workerVersion) {
 			break
 		}
 		frame := data[:length]
 		data = data[length:]
 		l.processedOffset += uint64(length)
 		l.hasNewMessages = l.hasNewMessages || length > frameHeaderLength
-		l.PeerWindow = frame[frameHeaderLength-1]
-		if err := l.acknowledge(binary.LittleEndian.Uint64(frame[10:]) & (1<<windowShift - 1)); err != nil {
+		l.PeerWindow, l.node.WorkerVersion = uint8(status>>windowShift), workerVersion
+		if err := l.acknowledge(l.acknowledgedOffset + uint64(uint32(status)-uint32(l.acknowledgedOffset))); err != nil {
 			return data, err
 		}
 		if err := l.receiver.ReceiveFrame(clock, frame[frameHeaderLength:]); err != nil {

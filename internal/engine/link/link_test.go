@@ -24,7 +24,7 @@ func newEndpoint() *endpoint {
 	return e
 }
 
-func (e *endpoint) CanReceive(uint64) bool { return !e.isPaused }
+func (e *endpoint) CanReceive(uint64, uint32) bool { return !e.isPaused }
 
 func (e *endpoint) ReceiveFrame(clock uint64, body []byte) error {
 	e.received, e.lastClock = append(e.received, body...), clock

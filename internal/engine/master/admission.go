@@ -36,11 +36,16 @@ func (m *Master) canAdmit(owner view.MemberID, acquisition *peer.Acquisition, ce
 }
 
 // getAdmissionLimit lets a successor use the reserve. It asks only for the seals and groups that its replay needs.
+// A worker's request must leave the other servers' excesses free here, as a server's does on its own node.
 func (m *Master) getAdmissionLimit(owner view.MemberID, acquisition *peer.Acquisition) int64 {
 	if len(m.Network.Replaced) > 0 && m.FindPredecessor(owner) != 0 {
 		return m.Memory.Rebuild
 	}
-	return m.Memory.Admission - m.Memory.GetHeadroom(acquisition.HeadroomBits)
+	limitBytes := m.Memory.Admission - m.Memory.GetHeadroom(acquisition.HeadroomBits)
+	if m.Memory.ClusterExcessBytes > 0 && m.Network.IsWorker(owner) {
+		limitBytes -= m.Memory.ClusterExcessBytes
+	}
+	return limitBytes
 }
 
 // findExceededLimit returns the limit for which an acquisition may create no lock.
@@ -58,7 +63,7 @@ func (m *Master) findExceededLimit(cell arena.Cell, groupCopy *Copy, owner view.
 	}
 	for _, item := range acquisition.Items[:acquisition.ItemCount] {
 		address := locktable.Address{Group: cell, File: acquisition.File, Kind: item.Kind}
-		if m.Table.HasLocks(address, highLockCount+highLocksPerMember*len(m.View.Members)) {
+		if m.Table.HasLocks(address, highLockCount+highLocksPerMember*m.CountRequesters()) {
 			return peer.LimitResource
 		}
 	}

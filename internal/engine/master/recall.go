@@ -47,7 +47,7 @@ func (m *Master) prepareRequest(
 // findDelegateWait returns what an item waits for whose slot a delegate has not returned. A demoted delegate has
 // lost its service lease, and grants nothing more under this delegation. Only its present locks matter.
 func (m *Master) findDelegateWait(current *round, fileIndex uint16, item peer.Item) waitCondition {
-	isSilent := len(m.Network.Demoted) > 0 && !m.mayDelegateGrant(current, fileIndex, item.Kind)
+	isSilent := m.Network.HasDemotedMembers() && !m.mayDelegateGrant(current, fileIndex, item.Kind)
 	if isSilent && resource.PR.Covers(item.Mode) {
 		return waitCondition{}
 	}
@@ -185,7 +185,7 @@ func (m *Master) updateHeldSlots(current *round) {
 		current.held.Unite(&current.delegates[index].held)
 	}
 	m.Cells.AddWork(len(current.delegates))
-	if previous.Intersect(&current.held) || len(m.Network.Demoted) > 0 {
+	if previous.Intersect(&current.held) || m.Network.HasDemotedMembers() {
 		m.wakeParked(&current.parked)
 	}
 }

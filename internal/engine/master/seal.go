@@ -97,8 +97,10 @@ func (m *Master) prepareSeal(
 // canRestoreSeal reports whether a copy has no seal, and awaits only predecessors, among them that of successor.
 func (m *Master) canRestoreSeal(cell arena.Cell, groupCopy *Copy, successor view.MemberID) bool {
 	partial := m.findPartial(cell)
+	isOtherWorker := func(id view.MemberID) bool { return m.Network.IsWorker(id) && id != m.FindPredecessor(successor) }
 	return groupCopy.flags&isSealed == 0 && partial != nil && m.findRound(cell, groupCopy) == nil &&
-		slices.Contains(partial.awaited, m.FindPredecessor(successor)) && !slices.ContainsFunc(partial.awaited, m.MayBeRunning)
+		slices.Contains(partial.awaited, m.FindPredecessor(successor)) && !slices.ContainsFunc(partial.awaited, m.MayBeRunning) &&
+		!slices.ContainsFunc(partial.awaited, isOtherWorker)
 }
 
 // handleSavedSeal restores the seal that a predecessor's lock has kept in force. It ignores the

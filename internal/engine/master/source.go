@@ -70,7 +70,7 @@ type outgoing struct {
 // countAnnouncementCells bounds the buffers in which a group's next master sends its key to every node with a lock.
 func (m *Master) countAnnouncementCells(cellCount, keyLength int) int {
 	const otherBytes = 32
-	return min(cellCount, len(m.View.Members)) * (keyLength + otherBytes) / store.CellCost
+	return min(cellCount, m.CountRequesters()) * (keyLength + otherBytes) / store.CellCost
 }
 
 // StartMigration offers a stable copy to another node. It reports false if that must wait for credit or memory.
@@ -79,7 +79,8 @@ func (m *Master) StartMigration(cell arena.Cell, migration Migration) bool {
 	group := m.Groups.Get(groupCopy.Group)
 	cellCount := int(groupCopy.CellCount+groupCopy.CellCount/cellsPerGrowthCell) + minGrowthCells
 	abortCells := m.countAnnouncementCells(cellCount, int(group.KeyLength))
-	if !m.IsAlive(migration.Target) || m.Network.IsSilent(migration.Target) || m.Network.IsDemoted(m.Self) ||
+	if !m.IsAlive(migration.Target) || m.Network.IsWorker(migration.Target) ||
+		m.Network.IsSilent(migration.Target) || m.Network.IsDemoted(m.Self) ||
 		m.Network.IsSilent(m.GetDirectory(group.Hash)) || !m.Network.HasCredit(migration.Target, network.Notice) ||
 		m.Counters.OutgoingCount > 0 &&
 			!m.Memory.CanAllocate(abortCells, m.Memory.Records+m.CapBytes/CapPerAbortReserve) {

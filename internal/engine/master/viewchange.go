@@ -17,7 +17,7 @@ type purgeState struct {
 	passCount int
 }
 
-// requirePurge calls for a whole pass that starts after now.
+// requirePurge calls for a whole pass that starts after now. A running one continues, so that no series of removals starves its end.
 func (m *Master) requirePurge() {
 	m.purge.passCount = 1
 	if m.purge.cursor != 0 {
@@ -104,12 +104,23 @@ func (m *Master) purgeBlockers(cell arena.Cell, owner view.MemberID, request *pe
 // ApplyView follows the node's move from the view of previousEpoch. A member is
 // absent from a view only after it has been fenced, so its locks end here.
 func (m *Master) ApplyView(previousEpoch uint32, hasRemoved bool) {
-	if hasRemoved {
-		m.purge = purgeState{passCount: 1}
-		m.Table.DropTicketCursors()
-	}
 	m.reservations.ApplyView()
 	m.largeGroups.ApplyView()
+	m.applyMembers(previousEpoch, hasRemoved || m.WorkerChanges.HasRemoved)
+}
+
+// ApplyWorkers is ApplyView for a view of the same epoch.
+func (m *Master) ApplyWorkers() {
+	if m.WorkerChanges.HasChanged {
+		m.applyMembers(m.View.Epoch, m.WorkerChanges.HasRemoved)
+	}
+}
+
+func (m *Master) applyMembers(previousEpoch uint32, hasRemoved bool) {
+	if hasRemoved {
+		m.requirePurge()
+		m.Table.DropTicketCursors()
+	}
 	m.RetrySilentWaits()
 	m.wakeAllRounds()
 	m.updateCompactSets()

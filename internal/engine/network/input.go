@@ -3,6 +3,7 @@ package network
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/link"
@@ -39,12 +40,18 @@ func (m *member) acknowledgeInput() {
 }
 
 // CanReceive implements link.Receiver.
-func (m *member) CanReceive(clock uint64) bool {
+func (m *member) CanReceive(clock uint64, workerVersion uint32) bool {
 	if !m.network.cells.HasWorkBudget() {
 		m.deferInput()
 		return false
 	}
-	return m.network.host.CanReceive(clock)
+	if m.network.host.CanReceive(clock, workerVersion) {
+		return true
+	}
+	if !m.hasDeclinedInput {
+		m.hasDeclinedInput, m.network.declined = true, append(m.network.declined, m)
+	}
+	return false
 }
 
 // ReceiveFrame implements link.Receiver.
@@ -68,11 +75,12 @@ func (m *member) deferInput() {
 
 // RetryInput makes ResumeInput try the frames that Host.CanReceive has declined.
 func (n *Network) RetryInput() {
-	for _, sender := range n.members {
-		if sender.link != nil && sender.link.HasInput() {
-			sender.deferInput()
-		}
+	slices.SortFunc(n.declined, compareMembers)
+	for _, sender := range n.declined {
+		sender.hasDeclinedInput = false
+		sender.deferInput()
 	}
+	n.declined = nil
 }
 
 // CanResumeInput reports whether ResumeInput has work.
@@ -83,7 +91,7 @@ func (n *Network) ResumeInput() {
 	for n.deferred.Len() > 0 && n.cells.HasWorkBudget() {
 		sender := n.deferred.Pop()
 		sender.hasDeferredInput = false
-		if n.IsMember(sender.id) {
+		if n.findMember(sender.id) == sender {
 			sender.inputError = cmp.Or(sender.inputError, sender.link.Resume())
 			sender.acknowledgeInput()
 		}
@@ -98,7 +106,7 @@ func (n *Network) HasLocalMessages() bool {
 // ReceiveLocalMessages processes the node's messages to itself, while the work budget lasts. They reach
 // the same handlers as any other, so that there is one grant path and no reentrancy.
 func (n *Network) ReceiveLocalMessages() {
-	for n.HasLocalMessages() && n.cells.HasWorkBudget() && n.host.CanReceive(0) {
+	for n.HasLocalMessages() && n.cells.HasWorkBudget() && n.host.CanReceive(0, 0) {
 		if n.localOffset == len(n.localInput) {
 			n.localInput, n.localOutput, n.localOffset = n.localOutput, n.localInput[:0], 0
 			n.findMember(n.self).used = [classCount]int32{}

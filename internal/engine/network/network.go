@@ -3,14 +3,12 @@
 package network
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/link"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
@@ -19,8 +17,8 @@ const maxLazyDelay = time.Second
 
 // Host is the node of a Network.
 type Host interface {
-	// CanReceive reports whether a frame with the given Lamport clock can be processed now.
-	CanReceive(clock uint64) bool
+	// CanReceive reports whether a frame with the given Lamport clock and worker version can be processed now.
+	CanReceive(clock uint64, workerVersion uint32) bool
 	// GetLoad returns the report that travels with the node's messages.
 	GetLoad() peer.Load
 	// LacksMemory reports whether the node is close to refusing locks, and needs time to move groups away.
@@ -29,9 +27,15 @@ type Host interface {
 
 // member is a member of the view, which may be the node itself.
 type member struct {
-	network *Network
-	id      view.MemberID
-	link    *link.Link // nil for the node itself
+	network  *Network
+	id       view.MemberID
+	link     *link.Link // nil for the node itself
+	index    int        // in Network.members
+	isWorker bool
+	capBytes int64
+	// On a worker, peerWorkerCapacity is what the member reported at peerWorkerCapacityAt.
+	peerWorkerCapacity   int
+	peerWorkerCapacityAt time.Duration
 	credit
 	window
 	suspicion
@@ -45,6 +49,7 @@ type member struct {
 	loadSentAt    time.Duration
 
 	hasDeferredInput bool // the member is in Network.deferred
+	hasDeclinedInput bool // the member is in Network.declined
 	// inputError is an error from deferred input, for the next Receive to return.
 	inputError error
 
@@ -59,10 +64,12 @@ type Network struct {
 	// Dispatch processes whole messages from sender. It must be set before any input.
 	Dispatch func(sender view.MemberID, messages []byte) error
 
-	// Suspects lists the peers that leave a request unanswered. Each change replaces the slice.
-	Suspects []view.MemberID
-	// Demoted lists the demoted members of the view, and Replaced those of them that have a successor.
-	Demoted, Replaced []view.MemberID
+	// Suspects lists the peers that leave a request unanswered, and SuspectedServers those of them that are servers.
+	// Each change replaces the slices.
+	Suspects, SuspectedServers []view.MemberID
+	// Demoted lists the demoted servers of the view, and Replaced the servers and workers that have a successor.
+	Demoted, Replaced  []view.MemberID
+	demotedWorkerCount int
 	// silenceCheckAt is zero while no request is unanswered.
 	silenceCheckAt time.Duration
 
@@ -71,8 +78,11 @@ type Network struct {
 	cells *arena.Arena // for its work budget
 	host  Host
 
-	byID    []*member
-	members []*member // in the order of the view
+	byID           []*member
+	members        []*member
+	view           *view.View
+	ownCapBytes    int64
+	workerCapacity int
 
 	encoder peer.Coder
 	// dropped takes the messages for dead and replaced members.
@@ -87,6 +97,8 @@ type Network struct {
 
 	// deferred holds the members whose input waits for the work budget.
 	deferred container.Queue[*member]
+	// declined holds those whose input waits for RetryInput.
+	declined []*member
 	// Messages to the node itself are appended to localOutput, and processed from localInput[localOffset:].
 	localOutput, localInput []byte
 	localOffset             int
@@ -94,7 +106,7 @@ type Network struct {
 
 // New returns a network without members. It reads the time from now.
 func New(self view.MemberID, now *time.Duration, cells *arena.Arena, host Host) *Network {
-	n := &Network{self: self, now: now, cells: cells, host: host}
+	n := &Network{self: self, now: now, cells: cells, host: host, view: &view.View{}}
 	n.deferred = container.NewQueue[*member](&n.BufferBytes)
 	return n
 }
@@ -123,57 +135,13 @@ func (n *Network) MayBeRunning(id view.MemberID) bool {
 	return found != nil && !found.isReplaced
 }
 
-// SetMembers makes the links match a view and reports whether a member was removed.
-func (n *Network) SetMembers(members []view.Member) (hasRemoved bool) {
-	next := view.View{Members: members}
-	for _, known := range n.members {
-		if next.FindMember(known.id) == nil {
-			known.link.Close()
-			known.charges.Clear()
-			n.byID[known.id], hasRemoved = nil, true
-		}
-	}
-	n.ready = slices.DeleteFunc(n.ready, func(id view.MemberID) bool { return !n.IsMember(id) })
-	n.members, n.Demoted, n.Replaced = n.members[:0], nil, nil
-	ownCap := next.FindMember(n.self).CapBytes
-	for _, listed := range members {
-		current := n.findOrAddMember(listed.ID)
-		current.setLimit(placement.ComputeLinkBytes(min(ownCap, listed.CapBytes), len(members)))
-		n.members = append(n.members, current)
-		current.startSilence()
-		if current.isDemoted = listed.IsDemoted(); current.isDemoted {
-			n.Demoted = append(n.Demoted, listed.ID)
-		}
-		if current.isReplaced = listed.Successor != 0; current.isReplaced {
-			n.Replaced = append(n.Replaced, listed.ID)
-		}
-	}
-	n.MaxFreeBytes = int(min(ownCap/200, 128<<10))
-	n.RetryInput()
-	return hasRemoved
-}
-
-func (n *Network) findOrAddMember(id view.MemberID) *member {
-	if missing := int(id) + 1 - len(n.byID); missing > 0 {
-		n.byID = append(n.byID, make([]*member, missing)...)
-	}
-	if n.byID[id] == nil {
-		added := &member{network: n, id: id, progressAt: *n.now}
-		added.charges = container.NewQueue[charge](&n.BufferBytes)
-		if id != n.self {
-			added.link = link.New(&n.Node, added)
-		}
-		n.byID[id] = added
-	}
-	return n.byID[id]
-}
-
 // CheckLinks flushes the lazy output and the acknowledgements of silent links, and notes each peer's progress.
 func (n *Network) CheckLinks(failureTimeout time.Duration) {
 	for _, checked := range n.members {
 		if checked.link == nil {
 			continue
 		}
+		checked.expireWorkerCapacity()
 		isSilent := *n.now-checked.flushedAt >= min(failureTimeout/4, maxLazyDelay)
 		if isSilent && (checked.hasLazyOutput || checked.link.CountUnadvertised() > 0) {
 			checked.sendAcknowledgement()

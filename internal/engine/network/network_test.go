@@ -19,9 +19,9 @@ type testNode struct {
 	hashes []uint32
 }
 
-func (*testNode) CanReceive(uint64) bool { return true }
-func (*testNode) LacksMemory() bool      { return false }
-func (*testNode) GetLoad() peer.Load     { return peer.Load{} }
+func (*testNode) CanReceive(uint64, uint32) bool { return true }
+func (*testNode) LacksMemory() bool              { return false }
+func (*testNode) GetLoad() peer.Load             { return peer.Load{} }
 
 func newTestNode(t *testing.T, id view.MemberID) *testNode {
 	t.Helper()
@@ -33,7 +33,7 @@ func newTestNode(t *testing.T, id view.MemberID) *testNode {
 	cells.SetWorkBudget(1 << 20)
 	n, router := &testNode{t: t}, new(peer.Router)
 	n.Network = New(id, new(time.Duration), cells, n)
-	n.SetMembers(testMembers)
+	n.SetView(&view.View{Epoch: 1, Members: testMembers})
 	peer.Handle(router, n.HandleFlush)
 	peer.Handle(router, func(_ view.MemberID, message peer.Forget) { n.hashes = append(n.hashes, message.Hash) })
 	n.Dispatch = router.RouteAll
@@ -132,6 +132,6 @@ func TestWaitQueueAlternatesBetweenTheListsThatHaveCredit(t *testing.T) {
 	expectResumed(0, "a")
 	expectResumed(100, "1b2c3")
 	expectResumed(100, "")
-	sender.SetMembers(testMembers[:2])
+	sender.SetView(&view.View{Epoch: 2, Members: testMembers[:2]})
 	expectResumed(100, "xyz")
 }

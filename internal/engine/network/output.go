@@ -11,7 +11,7 @@ import (
 const (
 	// loadInterval is the least time between two load reports on one link.
 	loadInterval = 500 * time.Millisecond
-	// A busy node collects batched messages until a link has bulkWriteBytes, or for bulkDelayPerMember for each member.
+	// A busy node collects batched messages until a link has bulkWriteBytes, or for bulkDelayPerMember for each server.
 	bulkWriteBytes     = 16 << 10
 	bulkDelayPerMember = 250 * time.Microsecond
 )
@@ -110,7 +110,7 @@ func (n *Network) setLocalOutput(output []byte) {
 // FlushBatches releases the batched messages for writing. A node that has more background work
 // collects them for a while, since a write to each peer would cost more than the slice of work that filled it.
 func (n *Network) FlushBatches(isBusy bool) {
-	if isBusy && *n.now-n.bulkFlushedAt < time.Duration(len(n.members))*bulkDelayPerMember {
+	if isBusy && *n.now-n.bulkFlushedAt < time.Duration(len(n.view.Members))*bulkDelayPerMember {
 		return
 	}
 	for _, receiver := range n.bulkReceivers {
@@ -138,7 +138,7 @@ func (n *Network) TakeReadyPeers() []view.MemberID {
 	n.updateWindow(len(n.taken))
 	for _, id := range n.taken {
 		receiver := n.findMember(id)
-		if *n.now-receiver.loadSentAt >= loadInterval && receiver.link.GetMessageEndOffset() != receiver.flushedOffset {
+		if *n.now-receiver.loadSentAt >= loadInterval && receiver.link.GetMessageEndOffset() != receiver.flushedOffset && !n.IsWorker(n.self) {
 			receiver.loadSentAt = *n.now
 			receiver.link.Append(peer.Encode(&n.encoder, n.host.GetLoad()))
 		}

@@ -58,9 +58,11 @@ func (n *Network) CheckSilence() (hasChanged bool) {
 			suspects = append(suspects, checked.id)
 		}
 	}
+	slices.Sort(suspects)
 	hasChanged = !slices.Equal(suspects, n.Suspects)
 	if hasChanged {
 		n.Suspects = suspects
+		n.SuspectedServers = slices.DeleteFunc(slices.Clone(suspects), func(id view.MemberID) bool { return !n.IsMember(id) || n.IsWorker(id) })
 	}
 	return hasChanged
 }
@@ -84,7 +86,13 @@ func (n *Network) IsInService(id view.MemberID) bool {
 }
 
 // HasSilentMembers reports whether IsSilent may hold for any member.
-func (n *Network) HasSilentMembers() bool { return len(n.Suspects)+len(n.Demoted) > 0 }
+func (n *Network) HasSilentMembers() bool { return len(n.Suspects) > 0 || n.HasDemotedMembers() }
+
+// HasSilentServers is HasSilentMembers without the workers.
+func (n *Network) HasSilentServers() bool { return len(n.SuspectedServers)+len(n.Demoted) > 0 }
+
+// HasDemotedMembers reports whether the view has a demoted server or worker.
+func (n *Network) HasDemotedMembers() bool { return len(n.Demoted)+n.demotedWorkerCount > 0 }
 
 // IsSilent reports whether id is a peer that is demoted or a suspect.
 func (n *Network) IsSilent(id view.MemberID) bool {
@@ -101,10 +109,10 @@ func (m *member) startSilence() {
 	}
 }
 
-// GetLongestSilence returns the longest time for which IsSilent has held for a peer without a successor.
+// GetLongestSilence returns the longest time for which IsSilent has held for a server without a successor.
 func (n *Network) GetLongestSilence() (duration time.Duration) {
 	for _, checked := range n.members {
-		if checked.link != nil && checked.isSilent() && !checked.isReplaced {
+		if checked.link != nil && checked.isSilent() && !checked.isReplaced && !checked.isWorker {
 			duration = max(duration, *n.now-checked.silentSince)
 		}
 	}

@@ -69,7 +69,7 @@ func (n *Node) UpdateShardAcceptance() {
 	memory := &n.Memory
 	fixedBytes := memory.GetUsedBytes() - store.ToBytes(memory.MasteredCells)
 	switch {
-	case memory.RequesterCells < memory.ShardlessCells:
+	case n.IsWorker, memory.RequesterCells < memory.ShardlessCells:
 		memory.ShardlessCells = 0
 	case memory.ShardlessCells == 0 && fixedBytes > max(memory.Shed, n.GetMeanUsedBytes()) &&
 		store.ToBytes(memory.RequesterCells) > memory.Shed/2:

@@ -3,7 +3,6 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -57,12 +56,14 @@ const SpareCells = 128
 // Node is one incarnation of one node.
 type Node struct {
 	Config
-	View       *view.View
-	reserve    reserveState
-	firstEpoch uint32
-	// IsDraining is the node's own flag in View.
-	IsDraining bool
-	Random     *rand.Rand
+	View    *view.View
+	reserve reserveState
+	clock   clockRange
+	// IsWorker and IsDraining describe the node's own member in View.
+	IsWorker, IsDraining bool
+	// WorkerChanges says how View differs from the previous view in its workers.
+	WorkerChanges network.Changes
+	Random        *rand.Rand
 
 	Now, StartedAt time.Duration
 	// LeaseDeadline ends the lease that has been unbroken since LeasedSince, and was last extended at LeaseRenewedAt.
@@ -70,6 +71,7 @@ type Node struct {
 	// No view demotes the node before ServiceLeaseDeadline.
 	ServiceLeaseDeadline time.Duration
 	// The node has not been demoted since ServiceEpoch, which is above every epoch while it is demoted.
+	// On a worker it is a version of the worker table.
 	ServiceEpoch uint32
 
 	Cells   *arena.Arena
@@ -125,32 +127,60 @@ func (n *Node) Close() {
 	n.Cells.Close()
 }
 
-// SetView moves to a later view that contains the node, and reports whether it lacks an earlier member.
+// SetView moves to a view of a later epoch that contains the node, and reports whether it lacks an earlier server.
 func (n *Node) SetView(next *view.View) (hasRemoved bool) {
-	self := next.FindMember(n.Self)
-	if next.Epoch <= n.View.Epoch || self == nil {
-		panic(fmt.Sprintf("view of epoch %d after epoch %d must be later and contain member %d",
-			next.Epoch, n.View.Epoch, n.Self))
+	if next.Epoch <= n.View.Epoch {
+		panic(fmt.Sprintf("view of epoch %d after epoch %d must be later", next.Epoch, n.View.Epoch))
 	}
-	n.View, n.IsDraining, n.ServiceEpoch = next, self.Draining, computeServiceEpoch(self)
-	n.firstEpoch = cmp.Or(n.firstEpoch, next.Epoch)
-	// Every number of a dead master has an earlier epoch than those from here on.
-	n.Network.Clock = uint64(next.Epoch) << view.CounterBits
+	servers := n.setView(next)
 	n.SetCapBytes(n.CapBytes)
-	hasRemoved = n.Network.SetMembers(next.Members)
 	n.resetReserve()
-	return hasRemoved
+	return servers.HasRemoved
+}
+
+// SetWorkers is SetView for a view that differs only in its worker table.
+func (n *Node) SetWorkers(next *view.View) {
+	previousCapacity := n.Network.GetWorkerCapacity()
+	if n.setView(next); n.Network.GetWorkerCapacity() != previousCapacity {
+		n.SetCapBytes(n.CapBytes)
+		n.resetReserve()
+	}
+}
+
+func (n *Node) setView(next *view.View) (servers network.Changes) {
+	self := next.FindMember(n.Self)
+	if next.Workers.Version() < n.View.Workers.Version() || self == nil {
+		panic(fmt.Sprintf("view of epoch %d and worker version %d after version %d must not be earlier, and must contain member %d",
+			next.Epoch, next.Workers.Version(), n.View.Workers.Version(), n.Self))
+	}
+	n.View, n.IsWorker, n.IsDraining, n.ServiceEpoch = next, self.IsWorker(), self.Draining, computeServiceEpoch(self)
+	n.setClockRange()
+	servers, n.WorkerChanges = n.Network.SetView(next)
+	return servers
 }
 
 // SetCapBytes sets the cap and the watermarks.
 func (n *Node) SetCapBytes(capBytes int64) {
 	n.CapBytes, n.Memory.CapBytes = capBytes, capBytes
-	n.Memory.Watermarks = placement.ComputeWatermarks(capBytes, n.View.Members)
+	n.Memory.Watermarks = n.ComputeWatermarks(capBytes)
 	n.Cells.Grow(n.computeCapacity())
 }
 
-// IsBeforeStart reports whether sequence was issued before the node's first view.
-func (n *Node) IsBeforeStart(sequence uint64) bool { return GetEpoch(sequence) < n.firstEpoch }
+// ComputeWatermarks returns the thresholds of a node with this node's role and capBytes.
+func (n *Node) ComputeWatermarks(capBytes int64) placement.Watermarks {
+	if n.IsWorker {
+		return placement.ComputeWorkerWatermarks(capBytes, n.View.Members)
+	}
+	return placement.ComputeServerWatermarks(capBytes, n.View.Members, n.Network.GetWorkerCapacity())
+}
+
+// CountRequesters returns a bound on the number of servers and workers.
+func (n *Node) CountRequesters() int {
+	if capacity := n.Network.GetWorkerCapacity(); capacity > 0 || !n.IsWorker {
+		return len(n.View.Members) + capacity
+	}
+	return view.MaxMemberCount
+}
 
 // IsAlive reports whether id is a member of the view.
 func (n *Node) IsAlive(id view.MemberID) bool { return n.Network.IsMember(id) }

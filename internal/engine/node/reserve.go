@@ -8,13 +8,13 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 )
 
 // A rebuild, a drain or a handover takes nodes above their admission watermarks. Each such node announces its excess at
 // once, and a node's clients must leave the sum of the others' excesses free below its own watermark. So a new lock
 // never takes the cluster above the sum of the watermarks, however many nodes admit locks together.
+// A worker has no reserve and hears of no excess. Each master applies that rule to the workers' requests instead.
 
 const (
 	// capPerMargin gives the excess that has no effect, and capPerStep the change in it that is announced.
@@ -64,7 +64,7 @@ func (n *Node) SetPeerUsage(id view.MemberID, usedBytes int64) {
 		return
 	}
 	if _, isCached := state.admissionByCap[member.CapBytes]; !isCached {
-		state.admissionByCap[member.CapBytes] = placement.ComputeWatermarks(member.CapBytes, n.View.Members).Admission
+		state.admissionByCap[member.CapBytes] = n.ComputeWatermarks(member.CapBytes).Admission
 	}
 	if bytes := computeExcess(usedBytes, state.admissionByCap[member.CapBytes], member.CapBytes); bytes > 0 || state.excesses[id].bytes > 0 {
 		state.excesses[id] = excess{bytes, n.Now}
@@ -88,7 +88,7 @@ func (n *Node) resetReserve() {
 	state := &n.reserve
 	if state.excesses == nil {
 		state.excesses = make(map[view.MemberID]excess)
-		state.start = startState{isReplaying: n.FindPredecessor(n.Self) != 0, replayedAt: n.Now, recoveringAt: n.Now, hasEnded: n.View.Epoch == 1}
+		state.start = startState{isReplaying: n.FindPredecessor(n.Self) != 0, replayedAt: n.Now, recoveringAt: n.Now, hasEnded: n.View.Epoch == 1 || n.IsWorker}
 	}
 	state.admissionByCap = make(map[int64]int64)
 	state.announced.reportedAt = n.Now - announcementInterval
@@ -108,7 +108,7 @@ func (n *Node) computeOwnExcess() int64 {
 }
 
 func (n *Node) announceExcess() {
-	if n.reserve.start.isReplaying { // The messages' buffers could take the replay's last memory.
+	if n.reserve.start.isReplaying || n.IsWorker { // The messages' buffers could take the replay's last memory.
 		return
 	}
 	n.reserve.announced = excess{n.computeOwnExcess(), n.Now}

@@ -64,7 +64,7 @@ func NewPolicy(options Options, loads *Loads) Policy {
 
 // FirstUse describes the first request for a group.
 type FirstUse struct {
-	// User is zero if the node that sent the request has died.
+	// User is zero if the node that sent the request has died or is a worker.
 	Directory, User view.MemberID
 	// AcceptsMastership is the user's Node.OffersFirstUse.
 	AcceptsMastership bool

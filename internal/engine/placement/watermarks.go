@@ -32,6 +32,11 @@ func ComputeRecordLimit(capBytes int64) int64 { return scale(capBytes, 0.94) }
 // ComputeWatermarks returns the thresholds of a node with capBytes among members.
 // The reserves above Admission together hold the state of the largest nodes that may fail. A predecessor has none.
 func ComputeWatermarks(capBytes int64, members []view.Member) Watermarks {
+	return ComputeServerWatermarks(capBytes, members, 0)
+}
+
+// ComputeServerWatermarks is ComputeWatermarks for a server that also has links to workerCount workers.
+func ComputeServerWatermarks(capBytes int64, members []view.Member, workerCount int) Watermarks {
 	var caps []int64
 	for _, member := range members {
 		if member.Successor == 0 {
@@ -47,19 +52,15 @@ func ComputeWatermarks(capBytes int64, members []view.Member) Watermarks {
 			survivingBytes += memberCap
 		}
 	}
-	records := max(min(ComputeRecordLimit(capBytes), capBytes-computeLinkReserve(len(members))), capBytes/2)
-	fraction := max(float64(survivingBytes)/float64(totalBytes)-0.05, minAdmissionFraction)
-	admission := min(scale(capBytes, 0.85), scale(records, fraction))
-	return Watermarks{
-		Group:     scale(caps[0], 0.045),
-		Requester: scale(admission, 0.97),
-		Shed:      scale(admission, 0.88),
-		Admission: admission,
-		Rebuild:   scale(records, 0.98),
-		Records:   records,
+	records := max(min(ComputeRecordLimit(capBytes), capBytes-computeLinkReserve(len(members)+workerCount)), capBytes/2)
+	fraction := max(float64(survivingBytes)/float64(totalBytes)-reserveMargin, minAdmissionFraction)
+	marks := Watermarks{Group: scale(caps[0], 0.045), Rebuild: scale(records, 0.98), Records: records, FailureCount: failureCount}
+	marks.setAdmission(min(scale(capBytes, maxAdmissionFraction), scale(records, fraction)))
+	return marks
+}
 
-		FailureCount: failureCount,
-	}
+func (w *Watermarks) setAdmission(bytes int64) {
+	w.Shed, w.Requester, w.Admission = scale(bytes, 0.88), scale(bytes, 0.97), bytes
 }
 
 // ComputeLinkBytes returns the memory above the record limit that a node with capBytes has for each link.
@@ -70,11 +71,17 @@ func ComputeLinkBytes(capBytes int64, memberCount int) int64 {
 // computeLinkReserve returns the least memory that is set aside for links. It matters only under small caps.
 func computeLinkReserve(memberCount int) int64 { return 24 << 10 * int64(memberCount+2) }
 
-// ComputeMinCap returns the least cap that holds the link reserve of a cluster of memberCount, and as much in records.
+// ComputeMinCap returns the least cap that holds the link reserve for memberCount members, and as much in records.
+// A server has links to all members, and a worker only to the servers.
 func ComputeMinCap(memberCount int) int64 { return 2 * computeLinkReserve(memberCount) }
 
-// minAdmissionFraction keeps a cluster usable when one cap dwarfs the others.
-const minAdmissionFraction = 0.1
+const (
+	// minAdmissionFraction keeps a cluster usable when one cap dwarfs the others.
+	minAdmissionFraction = 0.1
+	maxAdmissionFraction = 0.85
+	// reserveMargin is the part of the record limit that stays free beyond the memory reserve.
+	reserveMargin = 0.05
+)
 
 func scale(bytes int64, fraction float64) int64 { return int64(float64(bytes) * fraction) }
 

@@ -18,7 +18,10 @@ const dumpEntryCost = 192
 
 type dump struct {
 	wire.LockDump
-	entries          []dumpEntry
+	entries []dumpEntry
+	master  view.MemberID
+	// isOutdated is set if an entry's worker has left the view. Its successor may have the lock.
+	isOutdated       bool
 	isDescribing     bool
 	undescribedCount int
 }
@@ -43,7 +46,13 @@ func (s *Service) clearDump(cleared *dump) {
 
 func (s *Service) handleQueryEntry(_ view.MemberID, message peer.QueryEntry) {
 	pending, member := s.findQuery(message.Token), s.View.FindMember(message.Owner)
-	if pending == nil || member == nil {
+	switch {
+	case pending == nil:
+		return
+	case member == nil && s.IsWorker && message.Node != 0:
+		member = &view.Member{ID: message.Owner, Node: message.Node, Name: string(message.Host)}
+	case member == nil:
+		pending.dump.isOutdated = pending.dump.isOutdated || message.Node != 0
 		return
 	}
 	s.addEntry(&pending.dump, dumpEntry{
@@ -74,7 +83,7 @@ func (s *Service) describeMembers(pending *query, carrier dumpEntry, memberCount
 	for carrier.memberIndex = 1; carrier.memberIndex < memberCount; carrier.memberIndex++ {
 		if index := len(pending.dump.entries); s.addEntry(&pending.dump, carrier) {
 			pending.dump.undescribedCount++
-			s.descriptions.Add(carrier.owner, network.Bulk, entryReference{pending.message.Token, uint32(index)})
+			s.descriptions.Add(s.findDescriber(pending, carrier.owner), network.Bulk, entryReference{pending.message.Token, uint32(index)})
 		}
 	}
 }
@@ -84,24 +93,41 @@ func (s *Service) describeEntries(pending *query) {
 	pending.dump.isDescribing, pending.deadline = true, s.Now+describeTimeout
 	pending.dump.undescribedCount = len(pending.dump.entries)
 	for index, entry := range pending.dump.entries {
-		s.descriptions.Add(entry.owner, network.Bulk, entryReference{pending.message.Token, uint32(index)})
+		s.descriptions.Add(s.findDescriber(pending, entry.owner), network.Bulk, entryReference{pending.message.Token, uint32(index)})
 	}
 	if len(pending.dump.entries) == 0 {
 		s.finishQuery(pending, nil)
 	}
 }
 
+// findDescriber returns the member that gets the questions about the locks of owner.
+func (s *Service) findDescriber(pending *query, owner view.MemberID) view.MemberID {
+	if s.IsWorker && !s.IsAlive(owner) {
+		return pending.dump.master
+	}
+	return owner
+}
+
 func (s *Service) sendDescribe(reference entryReference) {
 	if pending := s.findQuery(reference.token); pending != nil {
 		entry := &pending.dump.entries[reference.index]
-		network.Send(s.Network, entry.owner, peer.Describe{
+		message := peer.Describe{
 			Hash: pending.message.Hash, FileIndex: pending.message.File.Index, Kind: pending.message.Kind,
 			Token: reference.token, EntryIndex: reference.index, LockID: entry.lockID, MemberIndex: entry.memberIndex,
-		})
+		}
+		receiver := s.findDescriber(pending, entry.owner)
+		if receiver != entry.owner {
+			message.Worker = entry.owner
+		}
+		network.Send(s.Network, receiver, message)
 	}
 }
 
 func (s *Service) handleDescription(_ view.MemberID, message peer.Description) {
+	if message.Worker != 0 {
+		s.relayDescription(message)
+		return
+	}
 	pending := s.findQuery(message.Token)
 	if pending == nil || int(message.EntryIndex) >= len(pending.dump.entries) {
 		return
@@ -115,7 +141,7 @@ func (s *Service) handleDescription(_ view.MemberID, message peer.Description) {
 	}
 	if message.GetRegisteredID() != 0 && !slices.ContainsFunc(pending.dump.entries, isListed) {
 		entry.lockID, entry.memberIndex, entry.isCarrier = message.GetRegisteredID(), 0, false
-		s.descriptions.Add(entry.owner, network.Bulk, entryReference{message.Token, message.EntryIndex})
+		s.descriptions.Add(s.findDescriber(pending, entry.owner), network.Bulk, entryReference{message.Token, message.EntryIndex})
 		return
 	}
 	entry.state, entry.PID, entry.Command = message.State, int32(message.PID), string(message.Command)

@@ -52,8 +52,12 @@ func (s *Service) Remaster(actionName string, lockspace, name []byte, nodeNumber
 	message := peer.Query{Action: action}
 	if action == peer.ActionMove || action == peer.ActionPin && nodeNumber != 0 {
 		target := s.View.FindNode(nodeNumber)
-		if target == nil {
+		switch {
+		case target == nil && !s.IsWorker:
 			finish(fmt.Errorf("node %d is not a member", nodeNumber))
+			return
+		case target == nil || target.IsWorker():
+			finish(fmt.Errorf("node %d is not a server: only servers master groups", nodeNumber))
 			return
 		}
 		message.Target = target.ID
@@ -99,18 +103,18 @@ func (s *Service) findQuery(token uint32) *query {
 }
 
 func (s *Service) handleQueryEnd(sender view.MemberID, message peer.QueryEnd) {
-	pending, absentNode := s.findQuery(message.Token), s.View.FindMember(message.AbsentNode)
-	if pending != nil && absentNode != nil {
-		pending.absentNode = absentNode.Node
+	pending := s.findQuery(message.Token)
+	if pending != nil && message.AbsentNode != 0 {
+		pending.absentNode = message.AbsentNode
 	}
 	switch {
 	case pending == nil:
 	case pending.message.Action == peer.ActionDump && pending.epoch != s.View.Epoch:
 		// Continue repeats the dump. It lacks the locks of a predecessor that has left since.
-	case message.Result == peer.QueryDemoted && pending.message.Action == peer.ActionDump && pending.message.Range == nil && absentNode != nil:
-		pending.dump.MasterNode = absentNode.Node
+	case message.Result == peer.QueryDemoted && pending.message.Action == peer.ActionDump && pending.message.Range == nil && message.AbsentNode != 0:
+		pending.dump.MasterNode = message.AbsentNode
 		s.finishQuery(pending, nil)
-	case message.Result == peer.QueryRetry, message.Result == peer.QueryDemoted:
+	case message.Result == peer.QueryRetry, message.Result == peer.QueryDemoted, pending.dump.isOutdated:
 		pending.resendAt = s.Now + retryDelay<<min(pending.retryCount/retriesPerDoubling, maxDoublingCount)
 		pending.retryCount++
 	case message.Result == peer.QueryRedirected:
@@ -126,6 +130,7 @@ func (s *Service) handleQueryEnd(sender view.MemberID, message peer.QueryEnd) {
 		s.finishQuery(pending, nil)
 	default:
 		pending.dump.MasterNode, pending.dump.Pinned = s.View.FindMember(sender).Node, message.IsPinned
+		pending.dump.master = sender
 		pending.dump.OmittedCount += int(message.OmittedCount)
 		s.describeEntries(pending)
 	}

@@ -53,6 +53,7 @@ type Service struct {
 	// descriptions and counts hold the parts of dumps that wait for credit or for a later step.
 	descriptions network.WaitQueue[entryReference]
 	counts       network.WaitQueue[*count]
+	relayed      network.WaitQueue[relayedDescribe]
 }
 
 // New returns the query service of the roles of host, and registers its message handlers there.
@@ -60,6 +61,7 @@ func New(host *node.Node, r *requester.Requester, m *master.Master, d *directory
 	s := &Service{Node: host, requester: r, master: m, directory: d}
 	s.descriptions = network.NewWaitQueue[entryReference](host.Network)
 	s.counts = network.NewWaitQueue[*count](host.Network)
+	s.relayed = network.NewWaitQueue[relayedDescribe](host.Network)
 	router := &host.Router
 	peer.Handle(router, s.handleQuery)
 	peer.Handle(router, s.handleQueryMaster)
@@ -97,7 +99,8 @@ func (s *Service) GetNextDeadline(limit time.Duration) time.Duration {
 
 // CanContinue reports whether Continue has work.
 func (s *Service) CanContinue() bool {
-	return s.descriptions.CanResume() || s.counts.CanResume() || len(s.queries) > 0 && s.GetNextDeadline(s.Now+1) <= s.Now
+	return s.descriptions.CanResume() || s.counts.CanResume() || s.relayed.CanResume() ||
+		len(s.queries) > 0 && s.GetNextDeadline(s.Now+1) <= s.Now
 }
 
 // Continue repeats and ends the queries that are due, and continues dumps while the work budget lasts.
@@ -116,4 +119,5 @@ func (s *Service) Continue() {
 	}
 	s.descriptions.Resume(s.sendDescribe)
 	s.counts.Resume(s.continueCount)
+	s.relayed.Resume(s.sendRelayed)
 }

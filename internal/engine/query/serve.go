@@ -23,11 +23,19 @@ func (s *Service) endQuery(id peer.QueryID, result peer.QueryResult) {
 	network.Send(s.Network, id.Origin, peer.QueryEnd{Token: id.Token, Result: result})
 }
 
+// findNodeNumber returns zero unless id is a member.
+func (s *Service) findNodeNumber(id view.MemberID) uint32 {
+	if member := s.View.FindMember(id); member != nil {
+		return member.Node
+	}
+	return 0
+}
+
 // handleQuery passes a query from the directory to the group's master.
 func (s *Service) handleQuery(_ view.MemberID, message peer.Query) {
 	switch master, generation, result := s.directory.RouteQuery(&message); {
 	case result != peer.QueryDone:
-		network.Send(s.Network, message.Origin, peer.QueryEnd{Token: message.Token, Result: result, AbsentNode: master})
+		network.Send(s.Network, message.Origin, peer.QueryEnd{Token: message.Token, Result: result, AbsentNode: s.findNodeNumber(master)})
 	case !s.Network.HasCredit(master, network.Notice):
 		s.endQuery(message.QueryID, peer.QueryRetry)
 	default:
@@ -44,7 +52,8 @@ func (s *Service) handleQueryMaster(_ view.MemberID, message peer.QueryMaster) {
 		s.endQuery(id, peer.QueryRetry)
 	case s.master.IsInChild(cell, message.File):
 		// A replay may yet move the absent user's locks into the child.
-		network.Send(s.Network, id.Origin, peer.QueryEnd{Token: id.Token, Result: peer.QueryRedirected, AbsentNode: s.master.GetAbsentUser(cell)})
+		absentNode := s.findNodeNumber(s.master.GetAbsentUser(cell))
+		network.Send(s.Network, id.Origin, peer.QueryEnd{Token: id.Token, Result: peer.QueryRedirected, AbsentNode: absentNode})
 	case action == peer.ActionDump:
 		s.sendDump(cell, &message.Query)
 	case target != 0 && !s.IsAlive(target):
@@ -91,7 +100,7 @@ func (s *Service) sendDump(group arena.Cell, message *peer.Query) {
 	limit := int(min(max((s.Memory.Rebuild-s.Memory.GetUsedBytes())/entryBytes, minDumpEntries), maxDumpEntries))
 	started := &count{id: id, end: peer.QueryEnd{Token: id.Token, IsPinned: s.master.GetCopy(group).IsPinned()}}
 	started.end.OmittedCount = uint32(delegateCount) // each may hold a lock
-	started.end.AbsentNode = s.master.GetAbsentUser(group)
+	started.end.AbsentNode = s.findNodeNumber(s.master.GetAbsentUser(group))
 	var cells []arena.Cell
 	if message.Range != nil {
 		holder := locktable.Holder{Owner: id.Origin, Range: message.Range}
@@ -107,10 +116,14 @@ func (s *Service) sendDump(group arena.Cell, message *peer.Query) {
 		if entry.IsUnacknowledged {
 			entry.Ticket = 0
 		}
-		network.Send(s.Network, id.Origin, peer.QueryEntry{
+		sent := peer.QueryEntry{
 			Token: id.Token, Owner: entry.Owner, LockID: entry.LockID, IsCarrier: entry.Options&peer.OptionCombined != 0,
 			Mode: entry.Mode, RequestedMode: entry.RequestedMode, Ticket: entry.Ticket, Range: entry.Range,
-		})
+		}
+		if worker := s.View.Workers.Find(entry.Owner); worker != nil {
+			sent.Node, sent.Host = worker.Node, []byte(worker.Name)
+		}
+		network.Send(s.Network, id.Origin, sent)
 	}
 	s.continueCount(started)
 }
@@ -131,8 +144,12 @@ func (s *Service) continueCount(current *count) {
 }
 
 func (s *Service) handleDescribe(sender view.MemberID, message peer.Describe) {
+	if message.Worker != 0 && !s.IsWorker {
+		s.relayDescribe(sender, message)
+		return
+	}
 	details := s.requester.DescribeLock(&message)
 	network.Send(s.Network, sender, peer.Description{
-		Token: message.Token, EntryIndex: message.EntryIndex, LockDetails: details,
+		Token: message.Token, EntryIndex: message.EntryIndex, LockDetails: details, Worker: message.Worker,
 	})
 }

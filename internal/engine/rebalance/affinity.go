@@ -61,7 +61,7 @@ func (r *Rebalancer) RecordAccess(cell arena.Cell, groupCopy *master.Copy, user 
 	*last = next
 	usage.Age(r.Now)
 	usage.RecordVisit(r.forecast, user, isRemote, r.GetElapsed(groupCopy.UsedAt))
-	if isRemote && r.Placement.RepaysMove(usage, groupCopy.CellCount) && r.isRemastering() &&
+	if isRemote && r.Placement.RepaysMove(usage, groupCopy.CellCount) && !r.Network.IsWorker(user) && r.isRemastering() &&
 		r.master.CountDelegates(cell) <= maxDelegateCount && r.canMigrate(cell, groupCopy) && r.hasAffinityBudget() {
 		r.affinityBudget.Spend(1)
 		r.offerGroup(cell, user, placement.TriggerAffinity, int64(usage.GetRunState()))

@@ -46,10 +46,10 @@ func (r *Rebalancer) PollHandover() bool {
 		for index := range r.View.Members { // so that no further pass offers a group to a silent member
 			r.Network.Probe(r.View.Members[index].ID)
 		}
-		return r.Network.HasSilentMembers() && !r.canAwaitSilentMembers()
+		return r.Network.HasSilentServers() && !r.canAwaitSilentMembers()
 	case state.hasSkipped && r.canAwaitSilentMembers():
 	case state.foundCount > 0 && state.hasNewRejecter:
-	case state.hasSkipped && state.foundCount < state.previousFoundCount && !r.Network.HasSilentMembers():
+	case state.hasSkipped && state.foundCount < state.previousFoundCount && !r.Network.HasSilentServers():
 	case state.passCount == 0, (state.foundCount > 0 || r.master.HasNewValues) && state.passCount < maxHandoverPassCount:
 		state.passCount++
 	default:
@@ -65,9 +65,9 @@ func (r *Rebalancer) PollHandover() bool {
 // node's last lease shows for how long it has been silent. A stalled member is awaited while that lease leaves time for a restart.
 func (r *Rebalancer) canAwaitSilentMembers() bool {
 	if r.ArePeersConnected {
-		return r.Network.HasSilentMembers() && r.Now-r.LeaseRenewedAt < r.FailureTimeout-r.FailureTimeout/silenceTimeoutDivisor
+		return r.Network.HasSilentServers() && r.Now-r.LeaseRenewedAt < r.FailureTimeout-r.FailureTimeout/silenceTimeoutDivisor
 	}
-	return r.Network.HasSilentMembers() && r.Network.GetLongestSilence() < r.FailureTimeout/silenceTimeoutDivisor &&
+	return r.Network.HasSilentServers() && r.Network.GetLongestSilence() < r.FailureTimeout/silenceTimeoutDivisor &&
 		r.Now-r.LeaseRenewedAt < r.FailureTimeout/2
 }
 

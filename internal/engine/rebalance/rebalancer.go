@@ -61,7 +61,11 @@ func New(host *node.Node, m *master.Master) *Rebalancer {
 func (r *Rebalancer) RecordViewChange() { r.viewChangedAt = r.Now }
 
 func (r *Rebalancer) handleLoad(sender view.MemberID, message peer.Load) {
-	r.SetPeerUsage(sender, int64(message.UsedKiB)<<10)
+	if r.IsWorker {
+		r.Network.SetPeerWorkerCapacity(sender, int(message.WorkerCapacity))
+	} else {
+		r.SetPeerUsage(sender, int64(message.UsedKiB)<<10)
+	}
 	r.Placement.ReceiveMetrics(sender, placement.LoadMetrics{
 		UsedBytes:     int64(message.UsedKiB) << 10,
 		MasteredBytes: int64(message.MasteredKiB) << 10,

@@ -93,6 +93,9 @@ func (r *Recovery) ApplyView(next *view.View) {
 	r.master.ApplyView(previous.Epoch, hasRemoved)
 	r.certificates = r.directory.ApplyView(previous)
 	r.dropInvalidCertificates(previous, hasRemoved)
+	if r.IsWorker {
+		return
+	}
 	r.resetBarrier()
 	r.startRound(0)
 }

@@ -157,7 +157,7 @@ func (r *Requester) combineRequest(groupCell arena.Cell, request *lockRequest) b
 
 // computeMemberLimit bounds the members, since a replay makes each a lock at its master, which has admitted only the carrier.
 func (r *Requester) computeMemberLimit() int {
-	return max(r.countUnknownLockCapacity()/len(r.View.Members), peer.MaxCombinedCount)
+	return max(r.countUnknownLockCapacity()/r.CountRequesters(), peer.MaxCombinedCount)
 }
 
 func (r *Requester) createCarrier(groupCell arena.Cell, request lockRequest) arena.Cell {

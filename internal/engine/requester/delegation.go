@@ -35,7 +35,7 @@ type delegation struct {
 	lock          arena.Cell
 	sequence      uint64
 	slotSequences peer.SlotSequences
-	// epoch is that in which the node has asked for the delegation.
+	// epoch is the result of GetOwnVersion when the node asked for the delegation.
 	epoch uint32
 	// The node may grant on slots. The master believes that it may have locks in reported.
 	slots, reported peer.Slots
@@ -64,14 +64,14 @@ func (r *Requester) requestDelegation(groupCell arena.Cell, client *session) {
 		return
 	}
 	if r.delegations[groupCell] != nil || r.Memory.IsUnderPressure() || r.IsDraining ||
-		!r.HasServiceLease(r.View.Epoch) {
+		!r.HasServiceLease(r.GetOwnVersion()) {
 		return
 	}
 	request := newInternalRequest(r.AllocateToken(), resource.DelegationFileIndex)
 	r.reserveHeapCells(delegationCells)
 	fileLimit := cmp.Or(r.GetIndexLimit(r.Groups.Get(groupCell)), peer.MaxSealLength/resource.FilterBytesPerLeaf)
 	r.delegations[groupCell] = &delegation{
-		lock: r.startRequest(groupCell, &request), epoch: r.View.Epoch, fileLimit: int32(fileLimit),
+		lock: r.startRequest(groupCell, &request), epoch: r.GetOwnVersion(), fileLimit: int32(fileLimit),
 	}
 }
 
@@ -151,7 +151,7 @@ func (r *Requester) computeLockLimit(groupCell arena.Cell, file resource.File) i
 	if len(file.Leaf) > 0 && r.findGrantedSeal(groupCell) == nil {
 		limit = min(limit, maxFragmentLocks)
 	}
-	return limit / len(r.View.Members)
+	return limit / r.CountRequesters()
 }
 
 func (r *Requester) handleRecall(sender view.MemberID, message peer.Recall) {
@@ -310,6 +310,6 @@ func (r *Requester) claimMasterMemory(groupCell arena.Cell, held *delegation) bo
 	if r.Loads.GetUsage(master) > maxIdleReturnUsage {
 		return false
 	}
-	r.Loads.AddBytes(master, store.ToBytes(int(held.reservedCells)*len(r.View.Members)))
+	r.Loads.AddBytes(master, store.ToBytes(int(held.reservedCells)*r.CountRequesters()))
 	return true
 }

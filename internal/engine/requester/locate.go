@@ -61,7 +61,7 @@ func (r *Requester) sendLookup(groupCell arena.Cell, group *store.Group, locatio
 		LookupID:          peer.LookupID{Hash: group.Hash, Token: r.AllocateToken(), Requester: r.Self},
 		Key:               r.Groups.LoadKey(group),
 		Epoch:             r.View.Epoch,
-		AcceptsMastership: self.OffersFirstUse(),
+		AcceptsMastership: !r.IsWorker && self.OffersFirstUse(),
 	}
 	if location.requests != 0 {
 		first := r.getRequest(location.requests)

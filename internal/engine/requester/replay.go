@@ -57,7 +57,7 @@ func (r *Requester) checkReplay(request *wire.Request, lockCount int) error {
 		return errors.New("a converting replay must be that of one held lock")
 	case request.Type == wire.RequestConvert && replay.Ticket == 0:
 		return errors.New("the replay of a conversion needs a ticket")
-	case max(replay.Ticket, replay.Sequences[0], replay.Sequences[1], replay.Sequences[2])>>view.CounterBits >= uint64(r.View.Epoch):
+	case !r.IsBeforeStart(max(replay.Ticket, replay.Sequences[0], replay.Sequences[1], replay.Sequences[2])):
 		return errors.New("a replay's ticket and sequence numbers must be of an earlier epoch")
 	}
 	return nil

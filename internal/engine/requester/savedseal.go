@@ -39,12 +39,15 @@ func (r *Requester) ListSeals() map[string]resource.Filter {
 	return filters
 }
 
-// ListReplayedMembers returns the members that will send no further replay.
+// ListReplayedMembers returns the servers, and the node itself, that will send no further replay.
 func (r *Requester) ListReplayedMembers() (members []view.MemberID) {
 	for index := range r.View.Members {
 		if id := r.View.Members[index].ID; r.FindPredecessor(id) == 0 {
 			members = append(members, id)
 		}
+	}
+	if r.IsWorker && r.FindPredecessor(r.Self) == 0 {
+		members = append(members, r.Self)
 	}
 	return members
 }
@@ -76,7 +79,10 @@ func (r *Requester) findUnofferedSeal(groupCell arena.Cell, reference peer.Refer
 	}
 	saved := r.replay.savedSeals[string(r.Groups.LoadKey(r.Groups.Get(groupCell)))]
 	// Any other member may have replayed a child's file into a copy without the seal. After its exit, no copy shows that.
-	mayHaveIgnoredSeal := func(id view.MemberID) bool { return !slices.Contains(r.replay.replayedMembers, id) }
+	mayHaveIgnoredSeal := func(id view.MemberID) bool {
+		isOtherWorker := r.Network.IsWorker(id) && id != r.FindPredecessor(r.Self) // the master checks those
+		return !isOtherWorker && !slices.Contains(r.replay.replayedMembers, id)
+	}
 	if saved == nil || saved.offeredTo == reference || slices.ContainsFunc(r.Network.Replaced, mayHaveIgnoredSeal) {
 		return nil
 	}

@@ -84,7 +84,7 @@ func (r *Requester) PrepareView(next *view.View) {
 
 // holdBackStore reports whether a dirty lock has an unsent store for a suspect, and then makes its group wait.
 func (r *Requester) holdBackStore(groupCell arena.Cell, location *locationRecord, lock *lockRecord) bool {
-	if position, isFound := r.unsentStores[lock]; !isFound || position.generation != 0 || !slices.Contains(r.Network.Suspects, location.master) {
+	if position, isFound := r.unsentStores[lock]; !isFound || position.generation != 0 || !slices.Contains(r.Network.SuspectedServers, location.master) {
 		return false
 	}
 	if !r.heldBackGroups[groupCell] {
@@ -96,7 +96,7 @@ func (r *Requester) holdBackStore(groupCell arena.Cell, location *locationRecord
 
 // awaitsSuspect reports whether holdBackStore keeps a group with a known master from sending.
 func (r *Requester) awaitsSuspect(groupCell arena.Cell, location *locationRecord) bool {
-	return r.heldBackGroups[groupCell] && slices.Contains(r.Network.Suspects, location.master)
+	return r.heldBackGroups[groupCell] && slices.Contains(r.Network.SuspectedServers, location.master)
 }
 
 // ResumeHeldBackGroups follows each change of the suspects.

@@ -87,6 +87,9 @@ type QueryEntry struct {
 	Ticket        uint64
 	Range         *resource.Range
 	IsCarrier     bool
+	// Node and Host describe Owner if that is a worker, which the receiver may not know.
+	Node uint32
+	Host []byte
 }
 
 // Code implements Message.
@@ -101,6 +104,8 @@ func (m QueryEntry) Code(c *Coder) QueryEntry {
 	hasRange := m.Range != nil
 	codeFlags(c, &hasRange, &m.IsCarrier)
 	codeRange(c, &m.Range, hasRange)
+	code32(c, &m.Node)
+	codeBytes(c, &m.Host)
 	return m
 }
 
@@ -126,8 +131,8 @@ type QueryEnd struct {
 	IsPinned bool
 	// OmittedCount is the number of locks that a dump leaves out.
 	OmittedCount uint32
-	// AbsentNode, unless it is zero, is a demoted member whose locks are unknown.
-	AbsentNode view.MemberID
+	// AbsentNode, unless it is zero, is the node number of a demoted member whose locks are unknown.
+	AbsentNode uint32
 }
 
 // Code implements Message.
@@ -137,7 +142,7 @@ func (m QueryEnd) Code(c *Coder) QueryEnd {
 	codeEnum(c, &m.Result, queryResultCount)
 	codeFlags(c, &m.IsPinned)
 	code32(c, &m.OmittedCount)
-	code16(c, &m.AbsentNode)
+	code32(c, &m.AbsentNode)
 	return m
 }
 
@@ -151,6 +156,8 @@ type Describe struct {
 	Kind                            resource.Kind
 	// MemberIndex selects one of the locks that have joined a carrier, in that order.
 	MemberIndex uint8
+	// Worker is zero unless a server relays the message: on the way to the server it is the lock's worker, and then the asking one.
+	Worker view.MemberID
 }
 
 // Code implements Message.
@@ -163,6 +170,7 @@ func (m Describe) Code(c *Coder) Describe {
 	code16(c, &m.FileIndex)
 	code8(c, &m.Kind)
 	code8(c, &m.MemberIndex)
+	code16(c, &m.Worker)
 	codePadding(c, MaxCommandLength)
 	return m
 }
@@ -203,6 +211,8 @@ func (d *LockDetails) GetRegisteredID() uint32 {
 type Description struct {
 	Token, EntryIndex uint32
 	LockDetails
+	// Worker, unless it is zero, is the worker to which the receiver relays the message.
+	Worker view.MemberID
 }
 
 // Code implements Message.
@@ -216,5 +226,6 @@ func (m Description) Code(c *Coder) Description {
 	code64(c, &m.Sequence)
 	code32(c, &m.AgeSeconds)
 	code8(c, &m.MemberCount)
+	code16(c, &m.Worker)
 	return m
 }

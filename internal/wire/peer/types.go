@@ -114,11 +114,13 @@ func (a *LockAddress) code(c *Coder) {
 	code32(c, &a.LockID)
 }
 
-// Load reports the sender's load. It travels with other traffic, or alone while the sender uses its memory reserve.
+// Load reports a server's load. It travels with other traffic, or alone while the sender uses its memory reserve.
 type Load struct {
 	UsedKiB, MasteredKiB uint32
 	// MasterRate is the number of operations that the sender serves in a second.
 	MasterRate uint32
+	// WorkerCapacity is the number of workers among which the sender divides the memory of its links.
+	WorkerCapacity uint16
 }
 
 // Code implements Message.
@@ -127,6 +129,7 @@ func (m Load) Code(c *Coder) Load {
 	code32(c, &m.UsedKiB)
 	code32(c, &m.MasteredKiB)
 	code32(c, &m.MasterRate)
+	code16(c, &m.WorkerCapacity)
 	return m
 }
 
