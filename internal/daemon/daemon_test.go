@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -42,9 +43,13 @@ func TestStoppedHolderKeepsItsLockUntilTheFence(t *testing.T) {
 	nodes := startDaemons(t, configs)
 	holder, waiter, operator := connectClient(t, nodes[2]), connectClient(t, nodes[0]), connectClient(t, nodes[1])
 	var status wire.ClusterStatus
-	operator.callAdmin(wire.AdminRequest{Command: wire.AdminStatus}, &status)
+	waitUntil(t, "each node is active", func() bool {
+		status = wire.ClusterStatus{}
+		operator.callAdmin(wire.AdminRequest{Command: wire.AdminStatus}, &status)
+		return !slices.ContainsFunc(status.Nodes, func(node wire.NodeStatus) bool { return node.State != wire.NodeActive })
+	})
 	for index, node := range status.Nodes {
-		if int(node.Node) != index+1 || node.State != wire.NodeActive || node.Engine == nil || node.Process.ResidentBytes == 0 {
+		if int(node.Node) != index+1 || node.Engine == nil || node.Process.ResidentBytes == 0 {
 			t.Errorf("status of a healthy node: %+v", node)
 		}
 	}

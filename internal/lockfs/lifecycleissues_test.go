@@ -41,6 +41,7 @@ func TestCloseWithWritebackErrorEndsRecordLock(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, "the try-lock returned "+unix.EAGAIN.Error())
 	f, _ := newFixtureOnFileSystem(t, "tmpfs", "size=1m")
+	defer f.killMount(f.mounts[2]) // It reports the lost store, which the fixture's cleanup would take for a failure.
 	runLine := f.startInterpreter(f.mounts[2].mountpoint)
 	f.check(runLine(`import mmap; file = open_file("file"); os.ftruncate(file, 1); page = mmap.mmap(file, 1); ` +
 		`fcntl.lockf(file, fcntl.LOCK_EX); page[0]`))

@@ -211,7 +211,7 @@ func (s *simulator) failf(format string, arguments ...any) {
 	for _, host := range s.hosts[:min(len(s.hosts), 10)] {
 		if p := host.process; p != nil {
 			status := p.machine.GetStatus()
-			s.t.Logf("node %d: incarnation %d, epoch %d, coordinator %d, voters %v, replica %t, catch-up %t, fences %v, %s", host.node, p.incarnation,
+			_, _ = fmt.Fprintf(s.t.Output(), "node %d: incarnation %d, epoch %d, coordinator %d, voters %v, replica %t, catch-up %t, fences %v, %s\n", host.node, p.incarnation,
 				status.Epoch, status.CoordinatorNode, status.Voters, p.machine.replica != nil, p.machine.catchUp != nil, status.Fences, status.WaitReason)
 		}
 	}

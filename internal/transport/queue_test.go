@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/testwait"
 )
 
 // handshakeRecordType is the first byte of a ClientHello.
@@ -15,11 +17,7 @@ const handshakeRecordType = 22
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
+	testwait.UntilTimeout(t, 20*time.Second, description, condition)
 }
 
 // blockedTasks counts tasks that end only with their context.

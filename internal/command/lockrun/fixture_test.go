@@ -16,6 +16,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/testprocess"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -36,14 +37,14 @@ sh -c "$loop" & (setsid sh -c "$loop" &); eval "$loop"`
 type job struct {
 	*exec.Cmd
 	t      *testing.T
-	exited chan struct{}
+	exited <-chan struct{}
 }
 
 // newJob returns a job whose standard output and error go to the files "stdout"
 // and "stderr". It has the binary in $LOFTLOCK.
 func newJob(t *testing.T, socketPath, program string, arguments ...string) *job {
 	t.Helper()
-	j := &job{Cmd: exec.Command(program, arguments...), t: t, exited: make(chan struct{})}
+	j := &job{Cmd: exec.Command(program, arguments...), t: t}
 	j.Dir, j.SysProcAttr = t.TempDir(), &syscall.SysProcAttr{Setsid: true}
 	j.Env = append(os.Environ(), "LOFTLOCK_SOCKET="+socketPath, "LOFTLOCK="+clustertest.BuildBinary(t), "SHELL=/bin/sh", "GORACE=atexit_sleep_ms=0")
 	j.Stdout, j.Stderr = j.createFile("stdout"), j.createFile("stderr")
@@ -70,20 +71,12 @@ func killWatchdog(t *testing.T, supervisorPID int) {
 
 func (j *job) start() *job {
 	j.t.Helper()
-	if err := j.Start(); err != nil {
-		j.t.Fatal(err)
-	}
-	go func() {
-		_ = j.Wait()
-		close(j.exited)
-	}()
 	j.t.Cleanup(func() {
-		_ = j.Process.Kill()
-		<-j.exited
 		if j.t.Failed() {
-			j.t.Logf("standard error of %q:\n%s", j.Args, j.readFile("stderr"))
+			_, _ = fmt.Fprintf(j.t.Output(), "standard error of %q:\n%s\n", j.Args, j.readFile("stderr"))
 		}
 	})
+	j.exited = testprocess.Start(j.t, j.Cmd)
 	return j
 }
 

@@ -1,6 +1,7 @@
-// Package knownissue marks tests that show an open bug. README.md lists each of them under "Known issues".
+// Package knownissue marks tests that show an open bug. docs/known-issues.md lists each of them.
 //
-// A marked test runs in a child process. If it fails there with the bug's message, it is reported as skipped.
+// A marked test runs in a child process. If it fails there with only the bug's messages, it is reported as skipped.
+// The output of t.Log looks like that of t.Error, so a marked test and its fixtures write diagnostics to t.Output.
 package knownissue
 
 import (
@@ -15,13 +16,13 @@ import (
 // childVariable is the environment variable that names the test for which a child process was started.
 const childVariable = "LOFTLOCK_KNOWN_ISSUE"
 
-// ExpectFailure requires that the rest of the test fails, with output that matches the regular expression pattern.
+// ExpectFailure requires that the rest of the test fails, and that each of its messages matches the regular expression pattern.
 // It must be the test's first statement, except for t.Parallel.
 func ExpectFailure(t *testing.T, pattern string) {
 	t.Helper()
 	if os.Getenv(childVariable) != t.Name() {
 		runChild(t, pattern)
-		t.Fatal("the known issue no longer shows: remove the call of ExpectFailure and the line in README.md")
+		t.Fatal("the known issue no longer shows: remove the call of ExpectFailure and the line in docs/known-issues.md")
 	}
 }
 
@@ -51,11 +52,11 @@ func runChild(t *testing.T, pattern string) {
 	var exitError *exec.ExitError
 	switch {
 	case errors.As(err, &exitError):
-		line := regexp.MustCompile(`.*(?:` + pattern + `).*`).Find(output)
-		if line == nil {
-			t.Fatalf("the test failed, but its output does not match %q:\n%s", pattern, output)
+		line, err := matchFailure(string(output), exitError.ExitCode(), regexp.MustCompile(pattern))
+		if err != nil {
+			t.Fatalf("%v\nThe whole output is:\n%s", err, output)
 		}
-		t.Skipf("known issue: %s", strings.TrimSpace(string(line)))
+		t.Skipf("known issue: %s", line)
 	case err != nil:
 		t.Fatal(err)
 	case strings.Contains(string(output), "--- SKIP: "+t.Name()+" ("):

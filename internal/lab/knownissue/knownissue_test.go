@@ -1,6 +1,7 @@
 package knownissue
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -19,6 +20,24 @@ func TestMarkers(t *testing.T) {
 		case "pass":
 		case "skip":
 			t.Skip("needs root")
+		case "second failure":
+			t.Error("two holders")
+			t.Error("lost data")
+		case "failure of subtest":
+			t.Run("subtest", func(t *testing.T) { t.Error("lost data") })
+			t.Error("two holders")
+		case "panic":
+			t.Error("two holders")
+			panic("two holders")
+		case "exit":
+			t.Error("two holders")
+			os.Exit(1)
+		case "diagnostics":
+			t.Error("the history has\ntwo holders")
+			fmt.Fprintln(t.Output(), "node 1 has started")
+		case "match in diagnostics":
+			t.Error("lost data")
+			fmt.Fprintln(t.Output(), "two holders")
 		default:
 			t.Fatal(outcome)
 		}
@@ -30,6 +49,12 @@ func TestMarkers(t *testing.T) {
 	}{
 		{"expect", "two holders", "known issue: ", false},
 		{"expect", "another failure", "does not match", true},
+		{"expect", "second failure", "does not match", true},
+		{"expect", "failure of subtest", "does not match", true},
+		{"expect", "panic", "did not end normally", true},
+		{"expect", "exit", "did not end normally", true},
+		{"expect", "diagnostics", "known issue: two holders", false},
+		{"expect", "match in diagnostics", "does not match", true},
 		{"expect", "pass", "no longer shows", true},
 		{"expect", "skip", "needs root", false},
 		{"allow", "two holders", "known issue: ", false},

@@ -17,21 +17,20 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/testwait"
 )
 
 const (
 	// Timeout bounds a wait for something that must happen. It is far above any
 	// expected duration, so that a loaded machine fails no test.
-	Timeout = 90 * time.Second
+	Timeout = testwait.Timeout
 	// DefaultMemoryCap is the cap of a node unless the options set one.
 	DefaultMemoryCap = 64 << 20
 
 	mainPackage     = "github.com/lofthouse-pictures/loftlock/cmd/loftlock"
-	pollInterval    = 20 * time.Millisecond
 	maxLogLineCount = 60
 )
 
@@ -158,7 +157,7 @@ func CheckLogs(t testing.TB, directory string) {
 			"log of "+entry.Name()+":\n"+strings.Join(lines[max(0, len(lines)-maxLogLineCount):], "\n"))
 	}
 	if t.Failed() {
-		t.Log(strings.Join(tails, "\n"))
+		_, _ = fmt.Fprintln(t.Output(), strings.Join(tails, "\n"))
 	}
 }
 
@@ -173,9 +172,5 @@ func NewContext(t testing.TB) context.Context {
 // description completes the sentence "timeout while waiting until".
 func WaitUntil(t testing.TB, description string, isDone func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(Timeout); !isDone(); time.Sleep(pollInterval) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
+	testwait.Until(t, description, isDone)
 }
