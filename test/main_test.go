@@ -152,10 +152,10 @@ func (h *holderProcess) logStateOnFailure() {
 	}
 	pid := h.command.Process.Pid // No other process can have it before Wait.
 	if stat, err := procfs.ReadStat(pid); err == nil && h.isRunning() {
-		h.t.Logf("holder process %d exists, in state %c", pid, stat.State)
+		_, _ = fmt.Fprintf(h.t.Output(), "holder process %d exists, in state %c\n", pid, stat.State)
 		return
 	}
 	output, _ := io.ReadAll(h.output)
 	_ = h.command.Wait() // ProcessState has the cause.
-	h.t.Logf("holder process %d has ended (%v), with unread output %q", pid, h.command.ProcessState, output)
+	_, _ = fmt.Fprintf(h.t.Output(), "holder process %d has ended (%v), with unread output %q\n", pid, h.command.ProcessState, output)
 }
