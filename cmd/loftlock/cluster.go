@@ -75,19 +75,34 @@ The same DIR restarts the same cluster.`,
 	flags := command.Flags()
 	flags.IntVar(&options.NodeCount, "nodes", 0,
 		fmt.Sprintf("number of daemons (default: as before in DIR, or %d)", localcluster.DefaultNodeCount))
+	addTopologyFlags(flags, &options)
 	flags.Var(&memoryCap, "memory-cap", fmt.Sprintf("lock memory per node (default: as before in DIR, or %s)",
 		bytesize.Size(localcluster.DefaultMemoryCap)))
 	flags.Lookup("memory-cap").DefValue = "" // The help would add "(default 0B)".
 	flags.DurationVar(&options.FailureTimeout, "failure-timeout", 0,
 		"silence after which a node is declared dead (default: the daemon's)")
-	flags.StringVar(&options.FenceMethod, "fence-method", "agent",
-		"agent (kills the node's daemon and clients) or lease")
+	flags.StringVar(&options.FenceMethod, "fence-method", "",
+		"agent (kills the node's daemon and clients) or lease (default: agent, or lease on several machines)")
 	addFenceTimingFlags(flags, &options.FenceTiming)
 	flags.StringArrayVar(&assignments, "set", nil,
 		"configuration `KEY=VALUE` for every node, such as log.level=debug; repeatable")
 	flags.BoolVar(&options.LimitMemory, "limit-memory", false, "enforce each cap with a memory cgroup")
 	flags.DurationVar(&timeout, "timeout", clusterStartTimeout, "time to wait until every node serves")
 	return command
+}
+
+func addTopologyFlags(flags *pflag.FlagSet, options *localcluster.Options) {
+	const defaultFirstPort = 8000
+	flags.IntVar(&options.WorkerCount, "workers", 0, "`number` of workers, which are the last of --nodes")
+	flags.IntVar(&options.RackCount, "racks", 0, "`number` of racks, each of consecutive servers")
+	hosts := &options.Hosts
+	flags.StringSliceVar(&hosts.Servers, "server-hosts", nil,
+		"spread the servers over these `machines`, and run the same command on each")
+	flags.StringSliceVar(&hosts.Workers, "worker-hosts", nil, "with --server-hosts, the `machines` of the workers")
+	flags.StringVar(&hosts.Local, "host", "", "with --server-hosts, this machine's `name` in those lists")
+	flags.StringVar(&hosts.KeyFile, "key-file", "", "with --server-hosts, the `file` with the cluster key")
+	flags.IntVar(&hosts.FirstPort, "first-port", defaultFirstPort,
+		"with --server-hosts, the `port` of node 1; the other nodes' follow it")
 }
 
 func addFenceTimingFlags(flags *pflag.FlagSet, timing *localcluster.FenceTiming) {
@@ -115,8 +130,9 @@ func superviseCluster(command *cobra.Command, options localcluster.Options, time
 		}
 		return err
 	}
-	_, err = fmt.Fprintf(command.OutOrStdout(), "ready: %d nodes; node 1 listens on %s\n",
-		cluster.GetNodeCount(), cluster.GetSocketPath(1))
+	nodes := cluster.ListLocalNodes()
+	_, err = fmt.Fprintf(command.OutOrStdout(), "ready: %d nodes; node %d listens on %s\n",
+		len(nodes), nodes[0], cluster.GetSocketPath(nodes[0]))
 	if err == nil {
 		<-ctx.Done()
 	}

@@ -18,14 +18,16 @@ import (
 	"sync"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
 // Cluster is a running local cluster. Its methods are safe for concurrent use.
 type Cluster struct {
 	layout
 	options Options
-	nodes   []*node
+	// nodes holds all nodes by number minus 1, and localNodes those of this machine.
+	nodes, localNodes []*node
+	// voters holds the numbers of the initial voters.
+	voters []int
 	// network is nil without Options.UseProxies.
 	network *network
 
@@ -46,11 +48,13 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	cluster := &Cluster{layout: layout(directory), options: options}
-	if err = cluster.prepare(); err == nil && options.IsOtherVersion {
+	if err = cluster.prepare(ctx); err == nil && options.IsOtherVersion {
 		err = cluster.adaptToOtherVersion(ctx)
 	}
 	if err == nil {
-		err = cluster.startNodes(ctx, cluster.nodes[:len(cluster.nodes)-options.SpareNodeCount])
+		err = cluster.startNodes(ctx, slices.DeleteFunc(slices.Clone(cluster.localNodes), func(n *node) bool {
+			return n.number > len(cluster.nodes)-options.SpareNodeCount
+		}))
 	}
 	if err != nil {
 		return nil, errors.Join(err, cluster.Close())
@@ -59,7 +63,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 // prepare acquires everything that the daemons need.
-func (c *Cluster) prepare() error {
+func (c *Cluster) prepare(ctx context.Context) error {
 	directoryLock, err := c.lockDirectory()
 	if err != nil {
 		return err
@@ -72,7 +76,14 @@ func (c *Cluster) prepare() error {
 	if err := c.applyDefaults(saved); err != nil {
 		return err
 	}
-	if len(saved.Addresses) != c.options.NodeCount {
+	if c.voters = c.GetTopology().ListVoters(); c.options.IsOtherVersion { // Its `init` makes the lowest nodes the voters.
+		c.voters = Topology{NodeCount: c.GetTopology().CountServers()}.ListVoters()
+	}
+	if c.options.Hosts.IsSet() {
+		if saved.Addresses, err = c.options.Hosts.resolveAddresses(ctx, c.GetTopology()); err != nil {
+			return err
+		}
+	} else if len(saved.Addresses) != c.options.NodeCount {
 		saved.Addresses = chooseAddresses(c.options.NodeCount)
 	}
 	for index, preferred := range saved.Addresses {
@@ -97,6 +108,7 @@ func (c *Cluster) prepare() error {
 		return err
 	}
 	saved.NodeCount, saved.MemoryCap = c.options.NodeCount, c.options.MemoryCap
+	saved.WorkerCount, saved.RackCount = c.options.WorkerCount, c.options.RackCount
 	saved.Supervisor, _ = registry.IdentifyProcess(int32(os.Getpid()))
 	if err := c.writeManifest(saved); err != nil {
 		return err
@@ -108,10 +120,16 @@ func (c *Cluster) applyDefaults(saved manifest) (err error) {
 	options := &c.options
 	options.NodeCount = cmp.Or(options.NodeCount, saved.NodeCount, DefaultNodeCount)
 	options.MemoryCap = cmp.Or(options.MemoryCap, saved.MemoryCap, DefaultMemoryCap)
-	options.FenceMethod = cmp.Or(options.FenceMethod, string(fence.MethodAgent))
+	options.FenceMethod = cmp.Or(options.FenceMethod, options.GetDefaultFenceMethod())
+	options.WorkerCount = cmp.Or(options.WorkerCount, saved.WorkerCount)
+	options.RackCount = cmp.Or(options.RackCount, saved.RackCount)
 	if saved.NodeCount != 0 && saved.NodeCount != options.NodeCount {
 		return fmt.Errorf("directory %s holds a cluster of %d nodes, not %d",
 			c.layout, saved.NodeCount, options.NodeCount)
+	}
+	if saved.NodeCount != 0 && (saved.WorkerCount != options.WorkerCount || saved.RackCount != options.RackCount) {
+		return fmt.Errorf("directory %s holds a cluster of %d workers and %d racks, not %d and %d",
+			c.layout, saved.WorkerCount, saved.RackCount, options.WorkerCount, options.RackCount)
 	}
 	if options.Binary == "" {
 		options.Binary, err = os.Executable()
@@ -121,25 +139,37 @@ func (c *Cluster) applyDefaults(saved manifest) (err error) {
 	return errors.Join(err, options.validate())
 }
 
-// addNode creates the next node's directory and reserves its addresses.
+// addNode adds the next node. For a local one it creates the directory and reserves the addresses.
 func (c *Cluster) addNode(preferred netip.AddrPort) (err error) {
-	added := &node{cluster: c, number: len(c.nodes) + 1}
-	if added.advertisedAddress, err = c.reserveAddress(preferred); err != nil {
-		return err
+	added := &node{cluster: c, number: len(c.nodes) + 1, advertisedAddress: preferred, listenAddress: preferred}
+	if c.nodes = append(c.nodes, added); !c.IsLocal(added.number) {
+		return nil
 	}
-	added.listenAddress = added.advertisedAddress
-	if c.options.UseProxies {
-		if added.listenAddress, err = c.reserveAddress(netip.AddrPortFrom(preferred.Addr(), 0)); err != nil {
+	c.localNodes = append(c.localNodes, added)
+	if !preferred.Addr().IsLoopback() && c.options.Hosts.IsSet() {
+		added.listenAddress = netip.AddrPortFrom(netip.IPv4Unspecified(), preferred.Port())
+	} else if !c.options.Hosts.IsSet() {
+		if err := c.reserveAddresses(added); err != nil {
 			return err
 		}
 	}
-	c.nodes = append(c.nodes, added)
 	if err := os.MkdirAll(c.getNodePath(added.number, ""), 0o755); err != nil {
 		return err
 	}
 	return errors.Join(os.MkdirAll(c.GetDataDirectory(added.number), 0o700),
 		removeIfPresent(c.getPIDPath(added.number)), removeIfPresent(c.getFenceFaultPath(added.number)),
 		removeIfPresent(c.getFenceTimePath(added.number)), removeIfPresent(c.getFenceStartPath(added.number)))
+}
+
+func (c *Cluster) reserveAddresses(added *node) (err error) {
+	if added.advertisedAddress, err = c.reserveAddress(added.advertisedAddress); err != nil {
+		return err
+	}
+	added.listenAddress = added.advertisedAddress
+	if c.options.UseProxies {
+		added.listenAddress, err = c.reserveAddress(netip.AddrPortFrom(added.advertisedAddress.Addr(), 0))
+	}
+	return err
 }
 
 func (c *Cluster) reserveAddress(preferred netip.AddrPort) (netip.AddrPort, error) {
@@ -152,15 +182,13 @@ func (c *Cluster) reserveAddress(preferred netip.AddrPort) (netip.AddrPort, erro
 
 // startNodes starts nodes and waits until all of them serve. It fails as soon as one exits.
 func (c *Cluster) startNodes(ctx context.Context, nodes []*node) error {
-	for _, node := range nodes {
-		if err := errors.Join(ctx.Err(), node.start()); err != nil {
-			return err
-		}
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan error, len(nodes))
 	for _, node := range nodes {
+		if err := errors.Join(ctx.Err(), node.start()); err != nil {
+			return err
+		}
 		go func() { results <- c.WaitUntilServing(ctx, node.number) }()
 	}
 	for range nodes {
@@ -195,6 +223,22 @@ func (c *Cluster) forEachNode(function func(*node) error) error {
 
 // GetNodeCount returns the number of nodes, running or not.
 func (c *Cluster) GetNodeCount() int { return len(c.nodes) }
+
+// GetTopology returns the nodes' roles and racks.
+func (c *Cluster) GetTopology() Topology { return c.options.GetTopology() }
+
+// IsLocal reports whether node number is on this machine. No other node can be started, signaled or queried.
+func (c *Cluster) IsLocal(number int) bool {
+	return c.options.Hosts.GetHost(c.GetTopology(), number) == c.options.Hosts.Local
+}
+
+// ListLocalNodes returns the numbers of this machine's nodes, in ascending order.
+func (c *Cluster) ListLocalNodes() (numbers []int) {
+	for _, node := range c.localNodes {
+		numbers = append(numbers, node.number)
+	}
+	return numbers
+}
 
 // GetBinary returns the path of the executable that the daemons run.
 func (c *Cluster) GetBinary() string { return c.options.Binary }

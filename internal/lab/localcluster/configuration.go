@@ -14,6 +14,7 @@ import (
 
 	"github.com/BurntSushi/toml"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
@@ -77,7 +78,7 @@ func applySettings(configuration *nodeSettings, settings map[string]any) error {
 }
 
 func (c *Cluster) writeConfigurations() error {
-	for _, node := range c.nodes {
+	for _, node := range c.localNodes {
 		configuration, err := c.buildConfiguration(node)
 		if err == nil {
 			err = configuration.Write(c.GetConfigPath(node.number))
@@ -95,11 +96,16 @@ func (c *Cluster) buildConfiguration(node *node) (*nodeSettings, error) {
 	configuration.Address, configuration.Listen = node.advertisedAddress.String(), node.listenAddress.String()
 	// A joining node connects to every seed, so the list is short. A voter whose
 	// address has changed may serve only if that is among its own seeds.
-	for _, seed := range c.nodes {
-		if seed.number <= seedCount || seed == node {
+	topology := c.GetTopology()
+	for _, seed := range c.nodes[:topology.CountServers()] {
+		if seed.number <= seedCount && topology.RackCount == 0 || slices.Contains(c.voters, seed.number) || seed == node {
 			configuration.Seeds = append(configuration.Seeds, seed.advertisedAddress.String())
 		}
 	}
+	if topology.IsWorker(node.number) {
+		configuration.Role = view.RoleWorker
+	}
+	configuration.Rack = formatRackName(topology.GetRack(node.number))
 	// The daemon resolves relative paths against its configuration file.
 	configuration.KeyFile = filepath.Join("..", filepath.Base(c.GetKeyPath()))
 	configuration.DataDirectory = filepath.Base(c.GetDataDirectory(node.number))
@@ -127,12 +133,22 @@ func (c *Cluster) buildConfiguration(node *node) (*nodeSettings, error) {
 	return configuration, err
 }
 
+// createKey returns the key in the cluster's directory. If there is none, it writes that of Hosts or a new one.
+func (c *Cluster) createKey() (key config.Key, err error) {
+	if key = config.NewKey(); c.options.Hosts.IsSet() {
+		if key, err = config.ReadKey(c.options.Hosts.KeyFile); err != nil {
+			return key, err
+		}
+	}
+	if err := key.Write(c.GetKeyPath()); err != nil && !errors.Is(err, fs.ErrExist) {
+		return key, err
+	}
+	return config.ReadKey(c.GetKeyPath())
+}
+
 // bootstrap creates the key and the voters' first state. It completes an earlier, interrupted call.
 func (c *Cluster) bootstrap() error {
-	if err := config.NewKey().Write(c.GetKeyPath()); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	key, err := config.ReadKey(c.GetKeyPath())
+	key, err := c.createKey()
 	if err != nil {
 		return err
 	}
@@ -141,12 +157,14 @@ func (c *Cluster) bootstrap() error {
 		return err
 	}
 	first := membership.BootstrapConfig{ClusterID: key.GetClusterID(), GroupDigits: settings.GroupDigits}
-	for _, node := range c.nodes[:countVoters(len(c.nodes))] {
+	for _, number := range c.voters {
 		first.Voters = append(first.Voters,
-			replicated.Peer{Node: uint32(node.number), Address: node.advertisedAddress.String()})
+			replicated.Peer{Node: uint32(number), Address: c.getNode(number).advertisedAddress.String()})
 	}
 	for _, voter := range first.Voters {
-		first.Node = voter.Node
+		if first.Node = voter.Node; !c.IsLocal(int(voter.Node)) {
+			continue
+		}
 		if err := membership.Bootstrap(c.GetDataDirectory(int(voter.Node)), first); err != nil &&
 			!errors.Is(err, membership.ErrStateExists) {
 			return fmt.Errorf("create the state of node %d: %w", voter.Node, err)

@@ -58,7 +58,7 @@ func (c *Cluster) RestartCluster(ctx context.Context) error {
 	if err := c.forEachNode(func(n *node) error { return c.KillNode(n.number) }); err != nil {
 		return err
 	}
-	return c.startNodes(ctx, c.nodes)
+	return c.startNodes(ctx, c.localNodes)
 }
 
 // SaveDisk copies the data directory of node number for RestoreDisk. It pauses

@@ -58,8 +58,10 @@ func formatNodeName(number int) string { return "node-" + strconv.Itoa(number) }
 
 // manifest is the part of a cluster that outlives its supervisor.
 type manifest struct {
-	NodeCount int   `json:"node_count"`
-	MemoryCap int64 `json:"memory_cap"`
+	NodeCount   int   `json:"node_count"`
+	MemoryCap   int64 `json:"memory_cap"`
+	WorkerCount int   `json:"worker_count,omitempty"`
+	RackCount   int   `json:"rack_count,omitempty"`
 	// Addresses holds the nodes' advertised addresses, by node number minus 1.
 	Addresses  []netip.AddrPort `json:"addresses"`
 	Supervisor registry.Process `json:"supervisor"`

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 )
 
 // stopTimeout is the time from SIGTERM to SIGKILL.
@@ -40,7 +42,9 @@ type node struct {
 type daemonProcess struct {
 	command *exec.Cmd
 	// logOffset is the position in the node's log at which this run's output starts.
-	logOffset       int64
+	logOffset int64
+	// startTime is on the boot clock.
+	startTime       time.Duration
 	isExitRequested atomic.Bool
 	// command.ProcessState is valid once exited is closed.
 	exited chan struct{}
@@ -101,6 +105,8 @@ func (n *node) start() error {
 	defer n.mutex.Unlock()
 	var err error
 	switch {
+	case !n.cluster.IsLocal(n.number):
+		err = errors.New("it is on another host")
 	case n.isClosed:
 		err = errors.New("the cluster is stopping")
 	case n.process.isRunning():
@@ -142,7 +148,7 @@ func (n *node) startProcess() error {
 	if err := StartFromPermanentThread(command); err != nil {
 		return err
 	}
-	process := &daemonProcess{command: command, logOffset: logInfo.Size(), exited: make(chan struct{})}
+	process := &daemonProcess{command: command, logOffset: logInfo.Size(), startTime: boottime.Now(), exited: make(chan struct{})}
 	n.process = process
 	pid := command.Process.Pid
 	err = errors.Join(n.cgroup.addProcess(pid), cluster.network.openProxy(n),

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/membership"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
@@ -19,7 +21,7 @@ const (
 	// DefaultMemoryCap is the cap of each node of a new cluster.
 	DefaultMemoryCap = 256 << 20
 	// MaxNodeCount bounds Options.NodeCount.
-	MaxNodeCount = 1000
+	MaxNodeCount = membership.MaxMemberCount
 	// IdleDaemonBytes is the memory that Options.LimitMemory allows a daemon beyond its cap.
 	IdleDaemonBytes = 32 << 20
 )
@@ -31,11 +33,16 @@ type Options struct {
 	// Binary is the loftlock executable. The default is the running program.
 	Binary string
 	// IsOtherVersion says that Binary was built from other sources. Directory must hold no cluster yet.
+	// If that version has no roles and racks, all nodes are servers.
 	IsOtherVersion bool
 	// NodeCount and MemoryCap (bytes per node) default to the values with which
 	// Directory was last used. NodeCount cannot change.
 	NodeCount int
 	MemoryCap int64
+	// WorkerCount and RackCount are those of Topology. They have the same default as NodeCount, and cannot change.
+	WorkerCount, RackCount int
+	// Hosts, if set, places the nodes on several machines. FenceMethod is then "lease" by default.
+	Hosts Hosts
 	// NodeMemoryCaps overrides MemoryCap by node number.
 	NodeMemoryCaps map[int]int64
 	// SpareNodeCount leaves that many of the highest nodes stopped, so that
@@ -66,6 +73,8 @@ type Options struct {
 	UseProxies bool
 	// OnExit, if set, is called from another goroutine when a daemon has exited.
 	OnExit func(Exit)
+	// OnServing, if set, is called by WaitUntilServing, concurrently for several nodes, with the time since the daemon's start.
+	OnServing func(number int, elapsed time.Duration)
 }
 
 // Exit describes the end of one daemon process.
@@ -81,15 +90,25 @@ type Exit struct {
 
 // validate checks the options, after the defaults are applied.
 func (o *Options) validate() error {
-	switch {
-	case o.NodeCount < 1 || o.NodeCount > MaxNodeCount:
-		return fmt.Errorf("node count %d is outside 1 to %d", o.NodeCount, MaxNodeCount)
-	case o.SpareNodeCount < 0 || o.SpareNodeCount > o.NodeCount-countVoters(o.NodeCount):
-		return fmt.Errorf("spare node count %d is outside 0 to %d",
-			o.SpareNodeCount, o.NodeCount-countVoters(o.NodeCount))
+	topology := o.GetTopology()
+	if err := topology.Validate(); err != nil {
+		return err
+	}
+	if maxCount := o.NodeCount - slices.Max(topology.ListVoters()); o.SpareNodeCount < 0 || o.SpareNodeCount > maxCount {
+		return fmt.Errorf("spare node count %d is outside 0 to %d", o.SpareNodeCount, maxCount)
 	}
 	usesAgent := strings.EqualFold(o.FenceMethod, string(fence.MethodAgent))
 	errs := []error{o.checkMemoryCap(o.MemoryCap), o.FenceTiming.validate(usesAgent)}
+	if o.Hosts.IsSet() {
+		errs = append(errs, o.Hosts.Validate(topology))
+		if usesAgent && o.Settings["fence.device"] == nil {
+			errs = append(errs, errors.New("the local fence agent cannot reach other hosts: use the fence method lease"))
+		}
+		if o.UseProxies || o.LimitMemory || o.IsOtherVersion {
+			errs = append(errs, errors.New("network faults, memory cgroups and another version's daemons need a "+
+				"cluster on one machine"))
+		}
+	}
 	for number, capBytes := range o.NodeMemoryCaps {
 		errs = append(errs, checkNodeNumber(number, o.NodeCount), o.checkMemoryCap(capBytes))
 	}
@@ -97,6 +116,19 @@ func (o *Options) validate() error {
 		errs = append(errs, checkNodeNumber(number, o.NodeCount))
 	}
 	return errors.Join(errs...)
+}
+
+// GetTopology returns the roles and racks of the cluster.
+func (o *Options) GetTopology() Topology {
+	return Topology{NodeCount: o.NodeCount, WorkerCount: o.WorkerCount, RackCount: o.RackCount}
+}
+
+// GetDefaultFenceMethod returns the method that applies if FenceMethod is empty.
+func (o *Options) GetDefaultFenceMethod() string {
+	if o.Hosts.IsSet() {
+		return string(fence.MethodLease)
+	}
+	return string(fence.MethodAgent)
 }
 
 func (o *Options) getMemoryCap(number int) int64 {
@@ -111,17 +143,6 @@ func checkNodeNumber(number, nodeCount int) error {
 		return fmt.Errorf("node %d does not exist: the cluster has nodes 1 to %d", number, nodeCount)
 	}
 	return nil
-}
-
-// countVoters returns the number of initial voters, which are the lowest nodes.
-func countVoters(nodeCount int) int {
-	switch {
-	case nodeCount >= 7:
-		return 5
-	case nodeCount >= 3:
-		return 3
-	}
-	return 1
 }
 
 func (o *Options) checkMemoryCap(capBytes int64) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 )
 
 const (
@@ -50,6 +51,9 @@ func (c *Cluster) WaitUntilServing(ctx context.Context, number int) error {
 		cancel()
 		switch {
 		case err == nil && status.State == loftlock.NodeActive:
+			if c.options.OnServing != nil {
+				c.options.OnServing(number, boottime.Now()-process.startTime)
+			}
 			return nil
 		case err == nil:
 			lastErr = fmt.Errorf("state %s: %s", status.State, status.Error)

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -20,7 +21,7 @@ func (c *Cluster) adaptToOtherVersion(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	output, voterCount := layout(filepath.Join(c.GetDirectory(), "init")), countVoters(len(c.nodes))
+	output, voterCount := layout(filepath.Join(c.GetDirectory(), "init")), len(c.voters)
 	arguments := []string{
 		"init", "--in-place", "--fence", "lease", "--dir", string(output),
 		"--voters", strconv.Itoa(voterCount), "--group-digits", strconv.Itoa(settings.GroupDigits),
@@ -31,9 +32,10 @@ func (c *Cluster) adaptToOtherVersion(ctx context.Context) error {
 	if text, err := exec.CommandContext(ctx, c.options.Binary, arguments...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%s init: %w: %s", c.options.Binary, err, text)
 	}
-	errs := []error{os.Rename(output.GetKeyPath(), c.GetKeyPath())}
+	hasRoles, err := c.probeRoleSupport(ctx, output.getPath("probe.toml"))
+	errs := []error{err, os.Rename(output.GetKeyPath(), c.GetKeyPath())}
 	for number := 1; number <= len(c.nodes); number++ {
-		errs = append(errs, c.removeUnknownKeys(number, output.GetConfigPath(number)))
+		errs = append(errs, c.removeUnknownKeys(number, output.GetConfigPath(number), hasRoles))
 		if data := c.GetDataDirectory(number); number <= voterCount {
 			errs = append(errs, os.RemoveAll(data), os.Rename(output.GetDataDirectory(number), data))
 		}
@@ -41,9 +43,19 @@ func (c *Cluster) adaptToOtherVersion(ctx context.Context) error {
 	return errors.Join(append(errs, os.RemoveAll(string(output)))...)
 }
 
+// probeRoleSupport reports whether Options.Binary knows the keys role and rack. It writes a configuration to path.
+func (c *Cluster) probeRoleSupport(ctx context.Context, path string) (hasRoles bool, err error) {
+	if err := os.WriteFile(path, []byte(`role = "server"`), 0o600); err != nil {
+		return false, err
+	}
+	// The check always fails, because the file lacks the required keys.
+	output, _ := exec.CommandContext(ctx, c.options.Binary, "serve", "--check", "--config", path).CombinedOutput()
+	return !bytes.Contains(output, []byte(`unknown key`)), ctx.Err()
+}
+
 // removeUnknownKeys keeps those keys of a node's configuration that the file at
 // examplePath has too, and those that the cluster sets beyond the defaults of `init`.
-func (c *Cluster) removeUnknownKeys(number int, examplePath string) error {
+func (c *Cluster) removeUnknownKeys(number int, examplePath string, hasRoles bool) error {
 	var document, example map[string]any
 	_, documentErr := toml.DecodeFile(c.GetConfigPath(number), &document)
 	_, exampleErr := toml.DecodeFile(examplePath, &example)
@@ -51,7 +63,7 @@ func (c *Cluster) removeUnknownKeys(number int, examplePath string) error {
 		return err
 	}
 	filterTable(document, example, "", func(key string) bool {
-		return key == "listen" || key == "fence.device" ||
+		return key == "listen" || key == "fence.device" || hasRoles && (key == "role" || key == "rack") ||
 			c.options.Settings[key] != nil || c.options.NodeSettings[number][key] != nil
 	})
 	content, err := toml.Marshal(document)
