@@ -13,6 +13,12 @@ const (
 	NodeDead      = "dead"      // declared dead and not yet fenced
 )
 
+// The values of [NodeStatus.Role].
+const (
+	RoleServer = "server" // a member that may vote, and that serves as a directory and a master
+	RoleWorker = "worker" // a member that only requests locks
+)
+
 // ClusterStatus describes every member and every fence in progress. [Client.GetStatus] returns it.
 type ClusterStatus struct {
 	// Node is the node that collected the status.
@@ -42,7 +48,13 @@ type NodeStatus struct {
 	// Incarnation identifies one run of the daemon.
 	Incarnation uint64 `json:"incarnation"`
 	// State is [NodeActive] or another of those constants.
-	State   string `json:"state"`
+	State string `json:"state"`
+	// Role is RoleServer or RoleWorker. Rack and Site are empty unless they are configured.
+	Role string `json:"role"`
+	Rack string `json:"rack,omitempty"`
+	Site string `json:"site,omitempty"`
+	// Version is that of the daemon's program, or empty if it is unknown.
+	Version string `json:"version,omitempty"`
 	IsVoter bool   `json:"voter"`
 	// CapBytes is the limit of the lock memory.
 	CapBytes int64 `json:"cap_bytes"`

@@ -3,11 +3,13 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"os/signal"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -33,6 +35,12 @@ func init() {
 // defaultResourcesPerNode is a tenth of the studio's.
 const defaultResourcesPerNode = workload.ResourcesPerNode / 10
 
+// ownClusterFlags apply only to daemons that `bench` starts.
+var ownClusterFlags = []string{
+	"daemon-binary", "memory-cap", "node-cap", "fill", "limit-memory", "set", "faults", "join", "baseline",
+	"load-report-delay", "forced-migrations", "fence-delay", "fence-failure-duration", "nodes-per-process", "lost-fraction",
+}
+
 // benchFlags holds the flags of `bench` that need conversion or select a mode.
 type benchFlags struct {
 	options          bench.Options
@@ -40,14 +48,14 @@ type benchFlags struct {
 	nodeCaps         map[string]string
 	settings         []string
 	isJSON           bool
-	socketPath       string
+	socketPaths      []string
 	index            int
 	startTime        string
 	clockServer      string
 	clockUncertainty time.Duration
 	schedule         load.Schedule
 	mergeDirectory   string
-	plannedFailures  []int
+	plannedFailures  []string
 }
 
 func newBenchCommand() *cobra.Command {
@@ -56,8 +64,9 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Run a workload, check its history and report latency, memory and recovery",
 		Long: "Run a scenario on a local cluster that it starts and stops.\n\n" +
-			"For running daemons, give each machine's `bench` the same flags with --start-time and\n" +
-			"--output, copy the output directories to one place, and run `bench --merge` there.\n\n" +
+			"For several machines, give each one's `bench` the same flags with --start-time and --output.\n" +
+			"With --server-hosts it starts that machine's daemons, and otherwise it uses running ones.\n" +
+			"Then copy the output directories to one place, and run `bench --merge` there.\n\n" +
 			"The exit status is nonzero on a violation, or if a healthy node fails or is suspended.",
 		Args: cobra.NoArgs,
 		RunE: runUntilInterrupted(f.runBench),
@@ -73,17 +82,20 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&options.LocksAncestors, "lock-ancestors", false,
 		"also take PR on the meta lock of each file's ancestor directories")
 	flags.IntVar(&options.NodeCount, "nodes", 8, "number of nodes")
+	addTopologyFlags(flags, &options.Cluster)
+	flags.IntVar(&options.NodesPerProcess, "nodes-per-process", 0,
+		"`number` of nodes that one load process drives (default 1, and 16 above 128 nodes)")
 	flags.Int64Var(&options.ResourceCount, "resources", 0,
 		fmt.Sprintf("number of held resources (default %d per node)", defaultResourcesPerNode))
 	flags.Float64Var(&options.Rate, "rate", 0,
 		fmt.Sprintf("operations per second of the cluster; 0 saturates (default %.0f per node)", workload.RatePerNode))
 	flags.IntVar(&options.Depth, "depth", 64, "concurrent requests of each node with --rate 0")
 	flags.DurationVar(&options.Duration, "duration", 0,
-		"measured time (default 20s; 2s for footprint, 40s for overload)")
+		"measured time (default 20s; 2s for footprint, 40s for overload, 45s with losses)")
 	flags.DurationVar(&options.Warmup, "warmup", 2*time.Second,
 		"time for which the traffic runs before the measurement")
 	flags.DurationVar(&options.EchoDuration, "echo-duration", 0,
-		"time for which the echo floor is measured; 0 skips it (default half of --duration, at most 30s)")
+		"time for which the echo floor is measured; 0 skips it (default half of --duration, at most 30s; 0 above 256 nodes)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the workload and the faults")
 	flags.StringVar(&options.Directory, "output", "",
 		"`directory` that keeps the history, the logs and "+bench.MemoryFileName)
@@ -105,19 +117,21 @@ func newBenchCommand() *cobra.Command {
 		"delay each load report by up to this time (default 1m for stale-reports)")
 	flags.IntVar(&options.Variant.ForcedMigrationRate, "forced-migrations", 0,
 		"migrations that each node forces per second (default 1000 for migration-race)")
-	flags.StringVar(&options.Cluster.FenceMethod, "fence-method", string(fence.MethodAgent),
-		"fence `method` of the cluster: agent or lease")
+	flags.StringVar(&options.Cluster.FenceMethod, "fence-method", "",
+		"fence `method` of the cluster: agent or lease (default: agent, or lease on several machines)")
 	addFenceTimingFlags(flags, &options.Cluster.FenceTiming)
-	flags.StringVar((*string)(&options.Failure), "failure", string(bench.FailureKill),
-		"what happens to the heavy master: kill, freeze or none")
+	flags.StringVar((*string)(&options.Failure), "failure", "",
+		"what happens to the heavy master (default kill) or to lost nodes (default freeze): kill, freeze, stall or none")
+	flags.Float64Var(&options.LostFraction, "lost-fraction", bench.DefaultLostFraction,
+		"`fraction` of the workers that fails in fleet-loss")
 	flags.BoolVar(&options.AddsNode, "join", false, "start one more node after a quarter of the measurement")
 	flags.StringSliceVar(&options.Faults, "faults", nil,
 		"faults to inject: all, or any of "+strings.Join(bench.ListFaults(), ", "))
 
-	flags.StringVar(&f.startTime, "start-time", "", "use running daemons, starting at this Unix or RFC 3339 `time`")
-	flags.StringVar(&f.socketPath, "socket", "", "`path` of the running daemon's socket (default $LOFTLOCK_SOCKET)")
+	flags.StringVar(&f.startTime, "start-time", "", "run one of several machines, whose preload starts at this Unix or RFC 3339 `time`")
+	flags.StringSliceVar(&f.socketPaths, "socket", nil, "`paths` of the running daemons' sockets (default $LOFTLOCK_SOCKET)")
 	flags.IntVar(&f.index, "index", -1,
-		"this machine's part of the workload, from 0; -1 uses its node's position among the members")
+		"the first socket's part of the workload, from 0; -1 uses each node's position among the members")
 	flags.BoolVar(&f.schedule.IsRejoining, "rejoin", false,
 		"replace this machine's load process after its node failed, with the same flags and --index")
 	flags.DurationVar(&f.schedule.PreloadTime, "preload-time", 30*time.Second, "time allowed for taking the held locks")
@@ -132,11 +146,14 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&f.schedule.EchoPort, "echo-port", 7500, "first port of the echo daemons")
 	flags.StringVar(&f.mergeDirectory, "merge", "",
 		"run nothing: report on the output directories below this `directory`")
-	flags.IntSliceVar(&f.plannedFailures, "planned-failures", nil, "with --merge, the `nodes` that were made to fail")
-	for _, localFlag := range []string{"daemon-binary", "memory-cap", "node-cap", "fill", "limit-memory", "set",
-		"faults", "join", "baseline", "load-report-delay", "forced-migrations", "fence-delay",
-		"fence-failure-duration"} {
-		command.MarkFlagsMutuallyExclusive(localFlag, "start-time", "merge")
+	flags.StringArrayVar(&f.plannedFailures, "planned-failures", nil,
+		"with --merge, the nodes that were made to fail, as `1,4-6[@START[-END]]` in Unix seconds; may be repeated")
+	command.MarkFlagsMutuallyExclusive("start-time", "merge")
+	for _, name := range ownClusterFlags {
+		command.MarkFlagsMutuallyExclusive(name, "merge")
+	}
+	for _, name := range []string{"socket", "index", "rejoin"} {
+		command.MarkFlagsMutuallyExclusive(name, "server-hosts")
 	}
 	command.AddCommand(newClockServerCommand())
 	return command
@@ -166,10 +183,10 @@ func (f *benchFlags) runBench(command *cobra.Command, _ []string) (err error) {
 	switch {
 	case f.startTime != "":
 		return f.runOnMachine(command)
-	case f.socketPath != "":
+	case len(f.socketPaths) > 0:
 		return errors.New("--socket needs --start-time")
 	case f.mergeDirectory != "":
-		result, err = bench.Analyze(command.Context(), f.mergeDirectory, f.plannedFailures)
+		result, err = f.mergeRuns(command.Context())
 	default:
 		if err = f.parseClusterFlags(); err == nil {
 			result, err = bench.Run(command.Context(), f.options)
@@ -188,7 +205,7 @@ func (f *benchFlags) runBench(command *cobra.Command, _ []string) (err error) {
 
 // applyDefaults sets the defaults that depend on other flags.
 func (f *benchFlags) applyDefaults(flags *pflag.FlagSet) {
-	const maxEchoDuration = 30 * time.Second
+	const maxEchoDuration, maxEchoNodeCount = 30 * time.Second, 256
 	options := &f.options
 	if !flags.Changed("resources") {
 		options.ResourceCount = defaultResourcesPerNode * int64(options.NodeCount)
@@ -199,10 +216,24 @@ func (f *benchFlags) applyDefaults(flags *pflag.FlagSet) {
 	if !flags.Changed("duration") {
 		options.Duration = bench.GetDefaultDuration(workload.Scenario(strings.ToLower(string(options.Scenario))))
 	}
-	if !flags.Changed("echo-duration") {
+	// The echo daemons all connect to each other.
+	if !flags.Changed("echo-duration") && options.NodeCount <= maxEchoNodeCount {
 		options.EchoDuration = min(options.Duration/2, maxEchoDuration)
 	}
 	options.Cluster.FenceMethod = strings.ToLower(options.Cluster.FenceMethod)
+	options.WorkerCount, options.RackCount = options.Cluster.WorkerCount, options.Cluster.RackCount
+}
+
+func (f *benchFlags) mergeRuns(ctx context.Context) (*bench.Result, error) {
+	var failures []bench.FaultRecord
+	for _, text := range f.plannedFailures {
+		failure, err := bench.ParsePlannedFailure(text)
+		if err != nil {
+			return nil, err
+		}
+		failures = append(failures, failure)
+	}
+	return bench.Analyze(ctx, f.mergeDirectory, failures)
 }
 
 func (f *benchFlags) parseClusterFlags() (err error) {
@@ -220,7 +251,7 @@ func (f *benchFlags) parseClusterFlags() (err error) {
 	return err
 }
 
-// runOnMachine runs this machine's load process against its running daemon.
+// runOnMachine runs this machine's part of a run on several.
 func (f *benchFlags) runOnMachine(command *cobra.Command) (err error) {
 	if seconds, parseErr := strconv.ParseInt(f.startTime, 10, 64); parseErr == nil {
 		f.schedule.Start = time.Unix(seconds, 0)
@@ -230,18 +261,41 @@ func (f *benchFlags) runOnMachine(command *cobra.Command) (err error) {
 	if f.options.Directory == "" || f.clockUncertainty <= 0 {
 		return errors.New("--start-time needs --output and a positive --clock-uncertainty")
 	}
-	options := load.Options{
-		Plan: f.options.Plan, Index: f.index, SocketPath: f.socketPath, Directory: f.options.Directory,
+	f.options.ClockUncertainty, f.options.ClockServer, f.options.Schedule = f.clockUncertainty, f.clockServer, &f.schedule
+	if !f.options.Cluster.Hosts.IsSet() {
+		return f.loadRunningDaemons(command)
 	}
-	options.ClockUncertainty, options.ClockServer = f.clockUncertainty, f.clockServer
+	if err := f.parseClusterFlags(); err != nil {
+		return err
+	}
+	return bench.RunOnHost(command.Context(), f.options)
+}
+
+func (f *benchFlags) loadRunningDaemons(command *cobra.Command) error {
+	if index := slices.IndexFunc(ownClusterFlags, command.Flags().Changed); index >= 0 {
+		return fmt.Errorf("--%s does not apply to running daemons, which --start-time uses without --server-hosts", ownClusterFlags[index])
+	}
+	options := load.Options{
+		Plan: f.options.Plan, Directory: f.options.Directory, Schedule: &f.schedule, ClockServer: f.clockServer,
+	}
+	for offset := range max(1, len(f.socketPaths)) {
+		assignment := load.Assignment{Index: f.index}
+		if f.index >= 0 {
+			assignment.Index += offset
+		}
+		if len(f.socketPaths) > 0 {
+			assignment.SocketPath = f.socketPaths[offset]
+		}
+		options.Nodes = append(options.Nodes, assignment)
+	}
 	// Only the operator knows whether the cluster has a fence that stops clients.
-	options.FenceStopsClients = command.Flags().Changed("fence-method") &&
-		f.options.Cluster.FenceMethod == string(fence.MethodAgent)
-	options.UnpinsHeavyMaster = strings.EqualFold(string(f.options.Failure), string(bench.FailureNone))
+	options.FenceStopsClients = f.options.Cluster.FenceMethod == string(fence.MethodAgent)
+	options.UnpinsHeavyMaster = strings.EqualFold(string(f.options.Failure), string(bench.FailureNone)) &&
+		strings.EqualFold(string(options.Scenario), string(workload.HeavyMaster))
 	if err := bench.NormalizePlan(&options.Plan); err != nil {
 		return err
 	}
-	return load.RunSchedule(command.Context(), options, f.schedule, f.options.Report)
+	return load.RunSchedule(command.Context(), options, f.options.Report)
 }
 
 func newBenchLoadCommand() *cobra.Command {

@@ -36,6 +36,7 @@ func (d *Daemon) GetNodeStatus() (wire.NodeStatus, error) {
 	local := d.runner.GetLocalStatus()
 	status := wire.NodeStatus{
 		Node: d.config.Node, Name: d.config.Name, Address: d.config.Address, Incarnation: d.incarnation,
+		Role: d.config.Role.String(), Rack: d.config.Rack, Site: d.config.Site,
 		IsVoter: local.IsVoter, CapBytes: d.capBytes.Load(), Error: local.WaitReason,
 		Process: readProcessStatus(d.startTime),
 	}

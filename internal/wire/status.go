@@ -17,6 +17,12 @@ const (
 	NodeDead      = "dead"      // declared dead and not yet fenced
 )
 
+// The values of NodeStatus.Role.
+const (
+	RoleServer = "server" // a member that may vote, and that serves as a directory and a master
+	RoleWorker = "worker" // a member that only requests locks
+)
+
 // ClusterStatus answers AdminStatus.
 type ClusterStatus struct {
 	// Node is the node that collected the status.
@@ -43,8 +49,14 @@ type NodeStatus struct {
 	Address     string `json:"address"`
 	Incarnation uint64 `json:"incarnation"`
 	State       string `json:"state"`
-	IsVoter     bool   `json:"voter"`
-	CapBytes    int64  `json:"cap_bytes"`
+	// Role is RoleServer or RoleWorker. Rack and Site are empty unless they are configured.
+	Role string `json:"role"`
+	Rack string `json:"rack,omitempty"`
+	Site string `json:"site,omitempty"`
+	// Version is that of the daemon's program, or empty if it is unknown.
+	Version  string `json:"version,omitempty"`
+	IsVoter  bool   `json:"voter"`
+	CapBytes int64  `json:"cap_bytes"`
 
 	// Load holds memory use, mastered resources and rates. For a node that did
 	// not answer it is the last load report, LoadAgeSeconds old, or zero if none is known.

@@ -30,23 +30,35 @@ type recovery struct {
 	// failureTime is the start of the fault that caused it, or else fenceTime.
 	// endTime is the time at which the last survivor finished its part.
 	failureTime, fenceTime, endTime time.Duration
+	// injectionEnd is the time by which that fault had reached the node.
+	injectionEnd time.Duration
+}
+
+type member struct {
+	node        uint32
+	incarnation uint64
 }
 
 // analysis holds a run's files, except the sessions' records.
 type analysis struct {
 	load.Timeline
-	faults     []FaultRecord
-	samples    []load.Sample
+	faults  []FaultRecord
+	samples []load.Sample
+	// nodeSamples holds the samples with engine statistics by node number, including those after a fence.
+	nodeSamples map[uint32][]*load.Sample
+	// recoveries is sorted by fenceTime.
 	recoveries []recovery
-	silences   []*silence
+	// recoveryDurations holds, by survivor, the longest time from a failure to the end of its part of the recovery.
+	recoveryDurations map[uint32]time.Duration
+	silences          silenceIndex
 	// join is nil unless a node joined.
 	join   *join
 	result *Result
 }
 
 // Analyze checks the history in and below directory and computes the run's
-// figures. plannedFailures lists the nodes that were made to fail by other means.
-func Analyze(ctx context.Context, directory string, plannedFailures []int) (*Result, error) {
+// figures. plannedFailures lists the failures that were injected by other means; a Start of zero is unknown.
+func Analyze(ctx context.Context, directory string, plannedFailures []FaultRecord) (*Result, error) {
 	timelines, timelineErr := history.ReadLogs[load.Timeline](directory, load.TimelineSuffix, nil)
 	faults, faultErr := history.ReadLogs[FaultRecord](directory, faultSuffix, nil)
 	samples, sampleErr := history.ReadLogs(directory, load.SampleSuffix,
@@ -54,7 +66,8 @@ func Analyze(ctx context.Context, directory string, plannedFailures []int) (*Res
 			sample.Time = c.CorrectTime(sample.Time)
 		})
 	events, eventErr := history.ReadEvents(directory)
-	switch err := cmp.Or(timelineErr, faultErr, sampleErr, eventErr); {
+	joins, joinErr := history.ReadLogs[joinRecord](directory, joinSuffix, nil)
+	switch err := cmp.Or(timelineErr, faultErr, sampleErr, eventErr, joinErr); {
 	case err != nil:
 		return nil, err
 	case len(timelines) == 0:
@@ -64,20 +77,29 @@ func Analyze(ctx context.Context, directory string, plannedFailures []int) (*Res
 			directory)
 	}
 	slices.SortStableFunc(samples, func(a, b load.Sample) int { return cmp.Compare(a.Time, b.Time) })
-	a := &analysis{Timeline: timelines[0], faults: faults, samples: samples}
+	a := &analysis{
+		Timeline: timelines[0], faults: slices.Concat(faults, plannedFailures), samples: samples,
+		nodeSamples: make(map[uint32][]*load.Sample), recoveryDurations: make(map[uint32]time.Duration),
+	}
+	for index := range samples {
+		if sample := &samples[index]; sample.Engine != nil {
+			a.nodeSamples[sample.Node] = append(a.nodeSamples[sample.Node], sample)
+		}
+	}
 	a.result = &Result{
-		Plan: a.Plan, Faults: faults, Latency: make(map[string]Latency), MigrationCounts: make(map[string]uint64),
+		Plan: a.Plan, Latency: make(map[string]Latency), MigrationCounts: make(map[string]uint64),
+		Faults: slices.DeleteFunc(slices.Clone(a.faults), func(fault FaultRecord) bool { return fault.Start == 0 }),
+		Phases: make(map[string]PhaseResult),
 	}
 	if a.Scenario == workload.Overload {
 		a.result.Overload = new(OverloadResult)
-	}
-	if len(plannedFailures) > 0 {
-		a.faults = append(a.faults, FaultRecord{End: forever, EvictableNodes: plannedFailures})
 	}
 	a.findRecoveries(events)
 	a.dropFencedSamples()
 	a.findSilences()
 	a.summarizeNodes()
+	a.summarizeJoins(joins)
+	a.summarizeFences()
 	sessions, err := a.summarizeRequests(directory)
 	if err != nil {
 		return nil, err
@@ -96,10 +118,6 @@ func Analyze(ctx context.Context, directory string, plannedFailures []int) (*Res
 
 // findRecoveries combines the reports of each fence.
 func (a *analysis) findRecoveries(events []history.Event) {
-	type member struct {
-		node        uint32
-		incarnation uint64
-	}
 	indexes, agentTimes := make(map[member]int), make(map[uint32]time.Duration)
 	for _, event := range events {
 		if event.Type != history.EventFenced {
@@ -115,17 +133,22 @@ func (a *analysis) findRecoveries(events []history.Event) {
 			a.recoveries = append(a.recoveries, a.startRecovery(event, agentTimes[event.Node]))
 			delete(agentTimes, event.Node)
 		}
-		a.recoveries[index].endTime = max(a.recoveries[index].endTime, event.Time+a.findRecoveryDuration(event))
+		current, endTime := &a.recoveries[index], event.Time+a.findRecoveryDuration(event)
+		current.endTime = max(current.endTime, endTime)
+		a.recoveryDurations[event.Observer] = max(a.recoveryDurations[event.Observer], endTime-current.failureTime)
 	}
+	slices.SortStableFunc(a.recoveries, func(first, second recovery) int { return cmp.Compare(first.fenceTime, second.fenceTime) })
 }
 
 // dropFencedSamples drops the samples of daemons that outlived their fence, as a lease allows.
 func (a *analysis) dropFencedSamples() {
-	a.samples = slices.DeleteFunc(a.samples, func(sample load.Sample) bool {
-		return slices.ContainsFunc(a.recoveries, func(current recovery) bool {
-			return current.node == sample.Node && current.incarnation == sample.Incarnation &&
-				sample.Time > current.fenceTime
-		})
+	fenceTimes := make(map[member]time.Duration)
+	for _, current := range a.recoveries {
+		fenceTimes[member{current.node, current.incarnation}] = current.fenceTime
+	}
+	a.samples = slices.DeleteFunc(slices.Clone(a.samples), func(sample load.Sample) bool {
+		fenceTime, isFenced := fenceTimes[member{sample.Node, sample.Incarnation}]
+		return isFenced && sample.Time > fenceTime
 	})
 }
 
@@ -138,6 +161,7 @@ func (a *analysis) startRecovery(event history.Event, agentTime time.Duration) r
 	for _, fault := range a.faults {
 		if fault.Start > 0 && fault.Start <= event.Time && event.Time <= fault.End &&
 			slices.Contains(fault.EvictableNodes, int(event.Node)) {
+			current.injectionEnd = fault.InjectionEnd
 			if current.failureTime = fault.Start; agentTime > fault.Start {
 				current.fenceTime = agentTime
 			}
@@ -148,9 +172,11 @@ func (a *analysis) startRecovery(event history.Event, agentTime time.Duration) r
 
 // findRecoveryDuration returns how long the observer of event took for its part of the recovery.
 func (a *analysis) findRecoveryDuration(event history.Event) (duration time.Duration) {
-	for _, sample := range a.samples {
-		if sample.Node != event.Observer || sample.Time < event.Time || sample.Engine == nil ||
-			sample.Engine.Epoch < event.Epoch {
+	if samples := a.nodeSamples[event.Node]; len(samples) > 0 && isWorker(samples[0]) {
+		return 0 // No group is rebuilt.
+	}
+	for _, sample := range a.nodeSamples[event.Observer] {
+		if sample.Time < event.Time || sample.Engine.Epoch < event.Epoch {
 			continue
 		}
 		if sample.Engine.RecoveryNanoseconds > 0 {
@@ -178,6 +204,7 @@ func (a *analysis) countUnplannedFailures(sessions []history.Session) {
 
 // countUnplannedSuspensions counts the expired leases of nodes that no fault had hit, outside an outage of the cluster.
 func (a *analysis) countUnplannedSuspensions(events []history.Event) {
+	outages := slices.DeleteFunc(slices.Clone(events), func(event history.Event) bool { return event.Type != history.EventOutage })
 	for _, event := range events {
 		if event.Type != history.EventSuspended {
 			continue
@@ -189,9 +216,7 @@ func (a *analysis) countUnplannedSuspensions(events []history.Event) {
 			nodes := slices.Concat(fault.EvictableNodes, fault.StalledNodes)
 			return isWithin(fault.Start, fault.End) && slices.Contains(nodes, int(event.Node))
 		})
-		isInOutage := slices.ContainsFunc(events, func(other history.Event) bool {
-			return other.Type == history.EventOutage && isWithin(other.Time, other.End)
-		})
+		isInOutage := slices.ContainsFunc(outages, func(outage history.Event) bool { return isWithin(outage.Time, outage.End) })
 		if !isHit && !isInOutage {
 			a.result.UnplannedSuspensionCount++
 			a.result.UnplannedSuspensionNodes = append(a.result.UnplannedSuspensionNodes, event.Node)

@@ -17,6 +17,8 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
+var plannedFailures = []FaultRecord{{End: forever, EvictableNodes: []int{3}}}
+
 func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -132,7 +134,7 @@ func TestNodeThatOutlivesItsFenceIsNoSurvivor(t *testing.T) {
 	requireNoError(t, writer.Close(history.Lost))
 	writeSamples(t, directory, 3, 123*time.Second, 9000)
 
-	result, err := Analyze(t.Context(), directory, []int{3})
+	result, err := Analyze(t.Context(), directory, plannedFailures)
 	requireNoError(t, err)
 	if result.RecoverySeconds > 0.3 || result.MasteryMaxOverMean > 1.51 {
 		t.Errorf("recovery_seconds = %g and mastery_max_over_mean = %g, expected the survivors' 0.25 and 1.5", result.RecoverySeconds, result.MasteryMaxOverMean)
@@ -142,7 +144,7 @@ func TestNodeThatOutlivesItsFenceIsNoSurvivor(t *testing.T) {
 func TestRefusalIsAMissAndAnUnexplainedDeathFailsTheRun(t *testing.T) {
 	directory := writeRun(t, history.Record{Type: history.Failed, Tag: history.FailureRefused})
 	result, err := Analyze(t.Context(), directory, nil)
-	planned, plannedErr := Analyze(t.Context(), directory, []int{3})
+	planned, plannedErr := Analyze(t.Context(), directory, plannedFailures)
 	requireNoError(t, errors.Join(err, plannedErr))
 	if result.RefusedCount != 220 || result.AcquireP99 < float64(missLatency.Microseconds()) {
 		t.Errorf("%d refusals and a p99 of %g µs, expected 220 and a miss", result.RefusedCount, result.AcquireP99)
@@ -175,7 +177,7 @@ func TestSuspensionOfAHealthyNodeFailsTheRun(t *testing.T) {
 			FaultRecord{Name: stallName, Start: 103 * time.Second, End: 105 * time.Second, StalledNodes: []int{1}})
 		writeValues(t, filepath.Join(directory, "suspension"+history.EventSuffix),
 			history.Event{Type: history.EventSuspended, Time: time.Duration(test.second) * time.Second, Node: test.node})
-		result, err := Analyze(t.Context(), directory, []int{3})
+		result, err := Analyze(t.Context(), directory, plannedFailures)
 		requireNoError(t, err)
 		if result.UnplannedSuspensionCount != test.expectedCount || (result.Err() != nil) != (test.expectedCount > 0) {
 			t.Errorf("%+v: %d unplanned suspensions, error %v", test, result.UnplannedSuspensionCount, result.Err())
@@ -186,7 +188,7 @@ func TestSuspensionOfAHealthyNodeFailsTheRun(t *testing.T) {
 func TestLateFramesAndGrantsWithoutNetwork(t *testing.T) {
 	// Nodes 1 and 2 have 200 measured requests each. Node 3 has 100, which wait for 50 ms.
 	directory := writeRun(t, history.Record{Type: history.Granted, Tag: uint8(loftlock.PathFirstUse)})
-	result, err := Analyze(t.Context(), directory, []int{3})
+	result, err := Analyze(t.Context(), directory, plannedFailures)
 	requireNoError(t, err)
 	if result.NoNetworkFraction != 0.4 || result.LateFrameFraction != 0.2 {
 		t.Errorf("no_network_fraction = %g and late_frame_fraction = %g, expected 0.4 and 0.2",

@@ -48,53 +48,51 @@ type DelayCounts struct {
 	MaxAfterFenceSeconds float64 `json:"max_after_fence_seconds"`
 }
 
-func (c DelayCounts) addRequest(delayed *delayedRequest, silences []*silence) DelayCounts {
+// addRequest counts delayed. fenceTime is the first fence of a node that was silent meanwhile, or forever.
+func (c DelayCounts) addRequest(delayed *delayedRequest, fenceTime time.Duration) DelayCounts {
 	c.Count++
-	if delayed.answered-delayed.scheduled > load.LongDelayThreshold {
+	if delayed.getWait() > load.LongDelayThreshold {
 		c.LongCount++
 	}
-	c.MaxSeconds = max(c.MaxSeconds, (delayed.answered - delayed.scheduled).Seconds())
-	for _, current := range silences {
-		if current.fenceTime != 0 {
-			wait := delayed.answered - max(delayed.scheduled, current.fenceTime)
-			c.MaxAfterFenceSeconds = max(c.MaxAfterFenceSeconds, wait.Seconds())
-		}
-	}
+	c.MaxSeconds = max(c.MaxSeconds, delayed.getWait().Seconds())
+	c.MaxAfterFenceSeconds = max(c.MaxAfterFenceSeconds, (delayed.answered - max(delayed.scheduled, fenceTime)).Seconds())
 	return c
 }
 
+// delayedRequest is a survivor's request that took longer than frameDeadline, or was refused, during the failures.
 type delayedRequest struct {
 	scheduled, sent, answered time.Duration
 	file                      workload.File
 	node                      uint32
 	modes                     workload.Modes
+	// hasReportedConflict is set if its answer says that it met a conflicting lock or waiter.
+	hasReportedConflict, isMiss bool
 }
 
-// addDelay counts a measured request if another node was silent meanwhile, and keeps it if it was delayed.
+func (r *delayedRequest) getPeriod() interval { return interval{r.scheduled, r.answered} }
+
+func (r *delayedRequest) getWait() time.Duration { return r.answered - r.scheduled }
+
+// addDelay counts a measured request between the first failure and the last recovery, unless its own node was silent.
 func (s *sessionSummary) addDelay(current *request) {
-	answered := cmp.Or(current.answer.Time, current.scheduled+missLatency)
-	delayed := delayedRequest{current.scheduled, current.sent, answered, current.file, s.session.Node, current.modes}
-	if len(s.listSilences(&delayed)) == 0 {
+	answer := &current.answer
+	delayed := delayedRequest{
+		scheduled: current.scheduled, sent: current.sent, answered: cmp.Or(answer.Time, current.scheduled+missLatency),
+		file: current.file, node: s.session.Node, modes: current.modes, isMiss: answer.Type != history.Granted,
+		hasReportedConflict: current.hasReportedConflict(),
+	}
+	if !s.silences.isDuringFailures(delayed.getPeriod()) || s.silences.isSilent(delayed.node, delayed.getPeriod()) {
 		return
 	}
-	s.exposedCount++
-	if answered-current.scheduled > load.DelayThreshold {
+	if s.silences.union.overlaps(delayed.getPeriod()) {
+		s.exposedCount++
+	}
+	switch {
+	case delayed.getWait() > frameDeadline || delayed.isMiss && !delayed.hasReportedConflict:
 		s.delayedRequests = append(s.delayedRequests, delayed)
+	case !delayed.hasReportedConflict:
+		s.recordByRole(s.histograms, classDuringFailure, delayed.node, delayed.getWait())
 	}
-}
-
-// listSilences returns the silences during a request, or none if one of them is that of its own node.
-func (a *analysis) listSilences(delayed *delayedRequest) (silences []*silence) {
-	for _, current := range a.silences {
-		if delayed.answered < current.start || current.end < delayed.scheduled {
-			continue
-		}
-		if current.node == delayed.node {
-			return nil
-		}
-		silences = append(silences, current)
-	}
-	return silences
 }
 
 type locationKey struct {
@@ -104,6 +102,7 @@ type locationKey struct {
 
 // causeFinder takes the delayed requests in the order in which they were sent.
 type causeFinder struct {
+	silences  *silenceIndex
 	locations map[locationKey][]load.Location
 	// queueEnds holds, by resource and mode, the last answer to a request that a silent node's lock has kept waiting.
 	queueEnds map[uint64][resource.EX + 1]time.Duration
@@ -120,11 +119,9 @@ func (f *causeFinder) findLocation(delayed *delayedRequest) *load.Location {
 	return &locations[index-1]
 }
 
-func (f *causeFinder) findCause(delayed *delayedRequest, silences []*silence) Cause {
-	isSilent := func(node uint32) bool {
-		return slices.ContainsFunc(silences, func(current *silence) bool { return current.node == node })
-	}
-	hasConflict, isQueued := f.findConflicts(delayed, silences)
+// findCause takes the result of findConflicts.
+func (f *causeFinder) findCause(delayed *delayedRequest, hasConflict, isQueued bool) Cause {
+	isSilent := func(node uint32) bool { return f.silences.isSilent(node, delayed.getPeriod()) }
 	switch location := f.findLocation(delayed); {
 	case hasConflict:
 		return CauseConflict
@@ -144,11 +141,9 @@ func (f *causeFinder) findCause(delayed *delayedRequest, silences []*silence) Ca
 
 // findConflicts reports whether a request conflicts with a lock of a silent node, and whether it conflicts with an
 // earlier request that is still waiting for such a lock, directly or behind others.
-func (f *causeFinder) findConflicts(delayed *delayedRequest, silences []*silence) (hasConflict, isQueued bool) {
+func (f *causeFinder) findConflicts(delayed *delayedRequest) (hasConflict, isQueued bool) {
 	for number, mode := range delayed.listLocks {
-		for _, current := range silences {
-			hasConflict = hasConflict || current.heldModes[number].ConflictsWith(mode)
-		}
+		hasConflict = hasConflict || f.silences.hasConflict(number, mode, delayed.getPeriod())
 		for earlierMode, end := range f.queueEnds[number] {
 			isQueued = isQueued || end > delayed.sent && resource.Mode(earlierMode).ConflictsWith(mode)
 		}
@@ -172,13 +167,13 @@ func (r *delayedRequest) listLocks(yield func(uint64, resource.Mode) bool) {
 	}
 }
 
-func newCauseFinder(directory string) (*causeFinder, error) {
+func newCauseFinder(directory string, silences *silenceIndex) (*causeFinder, error) {
 	locations, err := history.ReadLogs(directory, load.LocationSuffix,
 		func(location *load.Location, c *history.ClockCorrection) {
 			location.Time = c.CorrectTime(location.Time)
 		})
 	slices.SortFunc(locations, func(first, second load.Location) int { return cmp.Compare(first.Time, second.Time) })
-	finder := &causeFinder{make(map[locationKey][]load.Location), make(map[uint64][resource.EX + 1]time.Duration)}
+	finder := &causeFinder{silences, make(map[locationKey][]load.Location), make(map[uint64][resource.EX + 1]time.Duration)}
 	for _, location := range locations {
 		key := locationKey{location.Node, location.File}
 		finder.locations[key] = append(finder.locations[key], location)
@@ -186,9 +181,10 @@ func newCauseFinder(directory string) (*causeFinder, error) {
 	return finder, err
 }
 
-// summarizeDelays computes Result.Delays, if a node was silent.
-func (a *analysis) summarizeDelays(directory string, summaries []*sessionSummary) error {
-	if len(a.silences) == 0 {
+// summarizeDelays computes Result.Delays and the delayed fractions, if a node was silent. It completes the classes
+// of total that leave out the conflicts with a silent node's locks.
+func (a *analysis) summarizeDelays(directory string, summaries []*sessionSummary, total histograms) error {
+	if len(a.silences.all) == 0 {
 		return nil
 	}
 	result := &DelayResult{Causes: make(map[Cause]DelayCounts)}
@@ -198,20 +194,32 @@ func (a *analysis) summarizeDelays(directory string, summaries []*sessionSummary
 		requests = append(requests, summary.delayedRequests...)
 	}
 	slices.SortFunc(requests, func(first, second delayedRequest) int { return cmp.Compare(first.sent, second.sent) })
-	finder, err := newCauseFinder(directory)
-	if err := cmp.Or(err, a.readHeldModes(summaries, requests)); err != nil {
+	finder, err := newCauseFinder(directory, &a.silences)
+	if err := cmp.Or(err, a.silences.readHeldModes(summaries, requests)); err != nil {
 		return err
 	}
+	var delayedCount, longCount int64
 	for index := range requests {
 		delayed := &requests[index]
-		silences := a.listSilences(delayed)
-		cause := finder.findCause(delayed, silences)
-		if result.Causes[cause] = result.Causes[cause].addRequest(delayed, silences); cause != CauseConflict {
-			result.NonConflicting = result.NonConflicting.addRequest(delayed, silences)
+		hasConflict, isQueued := finder.findConflicts(delayed)
+		if !hasConflict && !isQueued && !delayed.hasReportedConflict {
+			latency := delayed.getWait()
+			if delayed.isMiss {
+				latency = missLatency
+			}
+			a.recordByRole(total, classDuringFailure, delayed.node, latency)
+			if delayedCount++; latency > load.LongDelayThreshold {
+				longCount++
+			}
+		}
+		if delayed.getWait() > load.DelayThreshold && a.silences.union.overlaps(delayed.getPeriod()) {
+			result.addRequest(delayed, finder.findCause(delayed, hasConflict, isQueued), a.silences.findFirstFence(delayed.getPeriod()))
 		}
 	}
+	requestCount := total.get(classDuringFailure).TotalCount()
+	a.result.Delayed42Fraction, a.result.Delayed1500Fraction = divide(delayedCount, requestCount), divide(longCount, requestCount)
 	result.ShortFraction = 1 - divide(result.NonConflicting.LongCount, result.NonConflicting.Count)
-	for _, current := range a.silences {
+	for _, current := range a.silences.all {
 		if current.fenceTime != 0 {
 			result.FenceSeconds = max(result.FenceSeconds, (current.fenceTime - current.start).Seconds())
 			result.RebuildSeconds = max(result.RebuildSeconds, (current.end - current.fenceTime).Seconds())
@@ -219,4 +227,10 @@ func (a *analysis) summarizeDelays(directory string, summaries []*sessionSummary
 	}
 	a.result.Delays = result
 	return nil
+}
+
+func (d *DelayResult) addRequest(delayed *delayedRequest, cause Cause, fenceTime time.Duration) {
+	if d.Causes[cause] = d.Causes[cause].addRequest(delayed, fenceTime); cause != CauseConflict {
+		d.NonConflicting = d.NonConflicting.addRequest(delayed, fenceTime)
+	}
 }

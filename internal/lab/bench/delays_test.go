@@ -90,3 +90,31 @@ func TestDelayedRequestsAreAttributed(t *testing.T) {
 		t.Errorf("delays are %+v, expected the causes %+v", *delays, expected)
 	}
 }
+
+// Nodes 3 and 4 fail at 112 s. Node 3 is fenced at 117 s, and node 4 never. Nodes 1 and 2 send 100 requests each until the end.
+func TestDelayedFractionsLeaveOutConflictsAndLostNodes(t *testing.T) {
+	const pr, ex = resource.PR, resource.EX
+	directory := writeRun(t, history.Record{Type: history.Granted})
+	writeUses(t, directory, 3, lockUse{1, ex, 105_000, 105_001, 0, 0, 0}, lockUse{5, pr, 113_000, 116_000, 116_001, 0, 0})
+	writeUses(t, directory, 4, lockUse{2, pr, 112_400, 112_401, 0, 0, 0}) // before the injection reached the node
+	writeUses(t, directory, 1,
+		lockUse{1, pr, 113_000, 117_100, 117_101, 0, 0}, // conflicts with node 3
+		lockUse{2, ex, 113_000, 117_200, 117_201, 0, 0}, // conflicts with node 4
+		lockUse{2, pr, 114_000, 117_300, 117_301, 0, 0}, // waits behind that
+		lockUse{3, pr, 113_000, 113_042, 113_043, 0, 0},
+		lockUse{3, pr, 114_000, 114_043, 114_044, 0, 0},
+		lockUse{4, pr, 113_000, 114_500, 114_501, 0, 0},
+		lockUse{4, pr, 119_000, 120_501, 120_502, 0, 0},
+		lockUse{4, pr, 105_000, 109_000, 109_001, 0, 0}) // before the failure
+	failure, err := ParsePlannedFailure("3-4@112-112.5")
+	requireNoError(t, err)
+	result, err := Analyze(t.Context(), directory, []FaultRecord{failure})
+	requireNoError(t, err)
+	if count := result.Latency[classDuringFailure].Count; count != 204 || result.Delayed42Fraction != 3.0/204 || result.Delayed1500Fraction != 1.0/204 {
+		t.Errorf("of %d requests, %g and %g were delayed, expected 3 and 1 of 204", count, result.Delayed42Fraction, result.Delayed1500Fraction)
+	}
+	expected := PhaseResult{NodeCount: 2, UnfinishedCount: 1, HalfSeconds: 5, MostSeconds: -1, LastSeconds: -1, LastNode: 4}
+	if result.Phases[phaseFence] != expected || result.Err() == nil {
+		t.Errorf("the fence phase is %+v with error %v, expected %+v and an error", result.Phases[phaseFence], result.Err(), expected)
+	}
+}

@@ -43,7 +43,7 @@ func RunDemo(ctx context.Context, output io.Writer, binary string) error {
 	if err != nil {
 		return err
 	}
-	steady := result.Latency["before_failure"]
+	steady := result.Latency[classBeforeFailure]
 	fmt.Fprintf(output, "\n%.0f operations/s on %d resources with %d held locks; %d refusals\n",
 		result.OpsPerSecond, result.ResourceCount, result.HeldLockCount, result.RefusedCount)
 	fmt.Fprintf(output, "Acquire wait before the failure: p50 %.0f µs, p99 %.0f µs\n", steady.P50, steady.P99)
@@ -99,7 +99,7 @@ func (d *demo) runSteps(ctx context.Context, r *runner) error {
 		{moveTime + 2*observationTime, func() error { return d.showMemory(ctx, r) }},
 	}
 	for _, step := range steps {
-		if err := sleepUntil(ctx, r.timeline.TrafficStart+step.elapsed); err != nil {
+		if err := r.sleepUntil(ctx, r.timeline.TrafficStart+step.elapsed); err != nil {
 			return err
 		}
 		if err := step.run(); err != nil {

@@ -50,6 +50,7 @@
 //   - migrations_per_second: Highest over 10 s. With final_ over the last 10 s. migration_counts is by trigger
 //   - migration_pause_us: Mean time for which a migration froze its group
 //   - hot_shots: Time from a shot's move to the first run of 50 grants of which 45 are local
+//   - delayed_42ms_fraction, delayed_1500ms_fraction: The part of during_failure, below, that waited longer or missed
 //   - recovery_seconds: From the fence agent's confirmation until every survivor has rebuilt its groups and every
 //     request that was waiting then is answered. On separate machines, from the first view without the node
 //   - outage_seconds: The same, from the failure
@@ -62,6 +63,8 @@
 //     the release
 //   - join: Seconds from the start of the new daemon until it serves its shards (shard_seconds) and masters 0.9 of
 //     the mean (mastery_seconds); −1 if never
+//   - roles: For servers and workers, the CPU time per second, and the most that one daemon had of it, of resident
+//     memory (also before its first lock) and of lock connections
 //   - node_results, worst_node: Figures by node, and the node with the highest p99
 //
 // latency has the count, p50, p99, p99.9 and maximum of each class:
@@ -69,6 +72,11 @@
 //   - non_conflicting: local, remote and first_use (which needed the directory), and misses
 //   - conflicting, all: Those that waited for a conflicting lock; all acquires
 //   - worst_node, before_failure: non_conflicting on the worst node; before the first failure
+//   - during_failure: From the first failure to the last recovery, the requests of nodes that were not silent
+//     meanwhile. It leaves out those that were queued or failed on a conflict, and those with the cause conflict or
+//     queued, below
+//   - server_, worker_: With --workers, these precede each role's part of non_conflicting, before_failure and
+//     during_failure
 //   - other_groups_before_failure, other_groups_during_recovery: In heavy-master, requests for groups that are pinned
 //     to a survivor
 //   - before_join, during_join, during_leveling, after_join: With --join, non_conflicting: before the daemon starts;
@@ -79,6 +87,15 @@
 //   - release_to_grant: From a release to the grant of the waiter that it blocked. One machine only
 //   - send_delay: The load process's own lateness, which all other classes include
 //   - echo, echo_1_leg, echo_2_legs, echo_3_legs: The echo floor
+//
+// phases has the seconds after which half, 90% and the last of the nodes had finished, and the last node:
+//
+//   - join: From the start of the first daemon until each serves. It is polled every 20 to 250 ms
+//   - preload: From the first request for a held lock until each node has all of its own
+//   - fence: For each lost node, from its failure to its fence
+//   - recovery: For each survivor, from a failure until it has rebuilt its groups and has the answers to the requests
+//     that the fence found waiting. Of several failures, the longest counts
+//   - rejoin: For each daemon that starts during the traffic, from its start until it serves
 //
 // delays describes the request_count requests of other nodes while a node stalled, or from its failure until its groups
 // were rebuilt. For each cause it has the count that waited over 0.2 s, the long_count that waited over 1.5 s, the
@@ -97,7 +114,7 @@
 // versions, divide one's long_count by the other's count. fence_seconds runs from the failure to the fence, and
 // rebuild_seconds from there until every survivor has rebuilt its groups.
 //
-// memory.csv has two rows a second for each node: seconds from the start of the measurement, node, cap_bytes,
+// memory.csv has two rows a second for each node, and fewer above 256 nodes: seconds from the start of the measurement, node, cap_bytes,
 // used_bytes, resident_growth_bytes, mastered_bytes and mastered_resources.
 //
 // # Method

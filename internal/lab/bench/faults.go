@@ -51,7 +51,7 @@ var faults = map[string]fault{
 	rollingRestartName: {inject: restartNodesInTurn},
 	"freeze":           {inject: freezeNode},
 	"freeze-both": {inject: func(ctx context.Context, i *injection) error {
-		return i.pauseWorker(ctx, freezeNode)
+		return i.pauseLoadProcess(ctx, freezeNode)
 	}},
 	stallName: {inject: func(ctx context.Context, i *injection) error {
 		return i.pauseNodes(ctx, stallDuration, i.node)
@@ -123,16 +123,16 @@ func freezeNode(ctx context.Context, i *injection) error {
 	return errors.Join(i.cluster.PauseNode(i.allowEviction()), i.waitForRemoval(ctx, i.node))
 }
 
-// pauseWorker keeps the node's load process stopped while inject runs.
-func (i *injection) pauseWorker(ctx context.Context, inject func(context.Context, *injection) error) error {
+// pauseLoadProcess keeps the node's load process stopped while inject runs.
+func (i *injection) pauseLoadProcess(ctx context.Context, inject func(context.Context, *injection) error) error {
 	i.stalledNodes = append(i.stalledNodes, i.node)
-	worker := i.workers[i.node-1]
-	return errors.Join(worker.sendSignal(syscall.SIGSTOP), inject(ctx, i), worker.sendSignal(syscall.SIGCONT))
+	process := i.getLoadProcess(i.node)
+	return errors.Join(process.sendSignal(syscall.SIGSTOP), inject(ctx, i), process.sendSignal(syscall.SIGCONT))
 }
 
 // pauseClient also makes a client that does not read its socket.
 func pauseClient(ctx context.Context, i *injection) error {
-	return i.pauseWorker(ctx, func(ctx context.Context, _ *injection) error {
+	return i.pauseLoadProcess(ctx, func(ctx context.Context, _ *injection) error {
 		return load.Sleep(ctx, partitionDuration)
 	})
 }

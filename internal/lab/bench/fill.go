@@ -1,14 +1,16 @@
 package bench
 
 import (
+	"github.com/lofthouse-pictures/loftlock/internal/lab/bench/load"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/workload"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
 // computeTightCaps returns, by node number, caps of which the held locks take
 // about the given fraction. Each node is sized for its own locks and for a like
-// amount of mastery; the heavy master also for the groups that are pinned to it.
-func computeTightCaps(spec workload.Spec, fraction float64) map[int]int64 {
+// amount of mastery, which the servers share for a worker; the heavy master also for the groups that are pinned to it.
+func computeTightCaps(plan load.Plan, fraction float64) map[int]int64 {
+	spec := plan.Spec
 	// The sizing formula of docs/remastering.md, for two holders of each file.
 	const cellBytes, groupCells = 32, 9
 	filesPerGroup := 60.0
@@ -28,6 +30,14 @@ func computeTightCaps(spec workload.Spec, fraction float64) map[int]int64 {
 			if placement.Node == spec.GetHeavyNode() && placement.IsPinned {
 				pinnedFileCount += placement.Count
 			}
+		}
+	}
+	serverCount := spec.NodeCount - plan.WorkerCount
+	for worker := serverCount; worker < spec.NodeCount; worker++ {
+		masteredBytes := usedBytes[worker] * masterBytes / (requesterBytes + masterBytes)
+		usedBytes[worker] -= masteredBytes
+		for server := range serverCount {
+			usedBytes[server] += masteredBytes / float64(serverCount)
 		}
 	}
 	if pinnedFileCount > 0 {

@@ -42,7 +42,7 @@ func hasCompleteShards(status *loftlock.NodeStatus) bool {
 
 // joinSpareNode starts the node that has no load process, and samples it until the measurement ends.
 func (r *runner) joinSpareNode(ctx context.Context) (err error) {
-	if err := sleepUntil(ctx, r.timeline.GetTime(joinStart)); err != nil {
+	if err := r.sleepUntil(ctx, r.timeline.GetTime(joinStart)); err != nil {
 		return err
 	}
 	node, record := r.NodeCount+1, FaultRecord{Name: joinName, Start: boottime.Now()}
@@ -97,7 +97,7 @@ func (a *analysis) summarizeJoin(all incarnations) {
 			if hasCompleteShards(&sample.NodeStatus) {
 				a.join.shardTime = min(a.join.shardTime, sample.Time)
 			}
-			if getMasteredFraction(sample) >= joinedMastery*getMasteredFraction(all.listCurrent(sample.Time)...) {
+			if getMasteredFraction(sample) >= joinedMastery*getMasteredFraction(a.listCurrent(all, sample.Time)...) {
 				a.join.masteryTime = min(a.join.masteryTime, sample.Time)
 			}
 		}

@@ -2,12 +2,14 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
 	"slices"
 	"time"
 
+	loftlock "github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/bench/load"
 )
 
@@ -15,10 +17,13 @@ const (
 	migrationWindow = 10 * time.Second
 	// levelMastery is the highest mastery over the mean that counts as level.
 	levelMastery = 1.25
-	// maxSampleAge is the age beyond which a node's last sample no longer describes it.
-	maxSampleAge = 750 * time.Millisecond
 	seriesStep   = 500 * time.Millisecond
 )
+
+// getMaxSampleAge returns the age beyond which a node's last sample no longer describes it.
+func (a *analysis) getMaxSampleAge() time.Duration { return a.GetSampleInterval() * 3 / 2 }
+
+func isWorker(sample *load.Sample) bool { return sample.Role == loftlock.RoleWorker }
 
 // incarnation holds the samples of one daemon process, in order of time.
 type incarnation []*load.Sample
@@ -62,10 +67,10 @@ func (a *analysis) listIncarnations() (all incarnations) {
 	return all
 }
 
-// listCurrent returns the samples that describe the live nodes at now.
-func (all incarnations) listCurrent(now time.Duration) (samples []*load.Sample) {
+// listCurrent returns the samples that describe the live servers at now.
+func (a *analysis) listCurrent(all incarnations, now time.Duration) (samples []*load.Sample) {
 	for _, current := range all {
-		if current[0].Time <= now && current[len(current)-1].Time+maxSampleAge > now {
+		if !isWorker(current[0]) && current[0].Time <= now && current[len(current)-1].Time+a.getMaxSampleAge() > now {
 			samples = append(samples, current.findLast(now))
 		}
 	}
@@ -82,9 +87,9 @@ func getMasteredFraction(samples ...*load.Sample) float64 {
 }
 
 // getMastery returns the highest ratio of mastered bytes to cap, over the cluster's ratio.
-func (all incarnations) getMastery(now time.Duration) float64 {
+func (a *analysis) getMastery(all incarnations, now time.Duration) float64 {
 	var highest float64
-	samples := all.listCurrent(now)
+	samples := a.listCurrent(all, now)
 	for _, sample := range samples {
 		highest = max(highest, getMasteredFraction(sample))
 	}
@@ -126,6 +131,7 @@ func (a *analysis) summarizeNodes() {
 		result.EchoCores += sample.EchoCores
 	}
 	result.PeakMemoryFraction = max(result.PeakLockMemoryFraction, result.PeakResidentFraction)
+	a.summarizeRoles(all, nodes)
 	a.summarizeMastery(all)
 	a.summarizeMigrations(all)
 	a.summarizeJoin(all)
@@ -164,14 +170,36 @@ func (a *analysis) addCPU(node *NodeResult, current incarnation) {
 	a.result.LoadCores += divide(end.LoadCPUSeconds-start.LoadCPUSeconds, a.Duration.Seconds())
 }
 
+func (a *analysis) summarizeRoles(all incarnations, nodes map[uint32]*NodeResult) {
+	roles, isCounted := make(map[string]RoleResult), make(map[uint32]bool)
+	for _, current := range all {
+		name, node := cmp.Or(current[0].Role, loftlock.RoleServer), nodes[current[0].Node]
+		role := roles[name]
+		if !isCounted[node.Node] {
+			isCounted[node.Node] = true
+			role.NodeCount, role.Cores = role.NodeCount+1, role.Cores+node.Cores
+		}
+		if node.Cores > role.MaxCores {
+			role.MaxCores, role.MaxCoresNode = node.Cores, node.Node
+		}
+		role.MaxIdleResidentBytes = max(role.MaxIdleResidentBytes, current[0].Process.ResidentBytes)
+		for _, sample := range current {
+			role.MaxResidentBytes = max(role.MaxResidentBytes, sample.Process.PeakResidentBytes)
+			role.MaxPeerCount = max(role.MaxPeerCount, sample.Process.PeerCount)
+		}
+		roles[name] = role
+	}
+	a.result.Roles = roles
+}
+
 func (a *analysis) summarizeMastery(all incarnations) {
 	result, start, end := a.result, a.GetTime(0), a.GetTime(1)
-	result.StartMasteryMaxOverMean, result.MasteryMaxOverMean = all.getMastery(start), all.getMastery(end)
+	result.StartMasteryMaxOverMean, result.MasteryMaxOverMean = a.getMastery(all, start), a.getMastery(all, end)
 	for _, current := range a.recoveries {
 		result.RecoveryMasteryMaxOverMean = max(result.RecoveryMasteryMaxOverMean,
-			all.getMastery(current.endTime+maxSampleAge))
+			a.getMastery(all, current.endTime+a.getMaxSampleAge()))
 	}
-	for now := start; all.getMastery(now) > levelMastery; now += seriesStep {
+	for now := start; a.getMastery(all, now) > levelMastery; now += seriesStep {
 		if result.LevelingSeconds += seriesStep.Seconds(); now >= end {
 			result.LevelingSeconds = -1
 			break
@@ -202,13 +230,13 @@ func (a *analysis) summarizeMigrations(all incarnations) {
 func (a *analysis) summarizeOverload(all incarnations) {
 	overload := a.result.Overload
 	var usedBytes, capBytes int64
-	for _, sample := range all.listCurrent(a.GetTime(load.OverloadFailureStart)) {
+	for _, sample := range a.listCurrent(all, a.GetTime(load.OverloadFailureStart)) {
 		usedBytes, capBytes = usedBytes+sample.Engine.UsedBytes, capBytes+sample.Engine.CapBytes
 	}
 	overload.FilledMemoryFraction = divide(usedBytes, capBytes)
 	for now := a.GetTime(1); now >= a.GetTime(0); now -= seriesStep {
 		var count int64
-		for _, sample := range all.listCurrent(now) {
+		for _, sample := range a.listCurrent(all, now) {
 			count += sample.Engine.UnmasteredCount
 		}
 		if overload.PeakUnmasteredCount = max(overload.PeakUnmasteredCount, count); now == a.GetTime(1) {

@@ -30,14 +30,15 @@ const (
 	groupDigitsKey     = "group_digits"
 )
 
-// Failure is the way in which the heavy master, or the demo's node, fails.
+// Failure is the way in which a scenario's nodes fail.
 type Failure string
 
 // The failures.
 const (
 	FailureKill   Failure = "kill"   // its daemon gets SIGKILL
 	FailureFreeze Failure = "freeze" // its daemon gets SIGSTOP
-	FailureNone   Failure = "none"   // it stays, and the policy may level its share
+	FailureStall  Failure = "stall"  // it is paused for 3 s, with its clients
+	FailureNone   Failure = "none"   // it stays, and the policy may level a heavy master's share
 )
 
 // Options describes a run on a local cluster.
@@ -55,8 +56,16 @@ type Options struct {
 	Fill float64
 	// Variant changes the daemons' placement policy. A scenario fills in the fields that it needs, if they are zero.
 	Variant experiment.Variant
-	// Failure applies to the heavy-master scenario.
+	// Failure applies to heavy-master, where the default is FailureKill, and to the scenarios with losses, where it
+	// is FailureFreeze.
 	Failure Failure
+	// LostFraction is the part of the workers that fails in fleet-loss. The default is DefaultLostFraction.
+	LostFraction float64
+	// NodesPerProcess bounds the nodes of one load process. The default is 1, and more in a large cluster.
+	NodesPerProcess int
+	// Schedule and ClockServer are those of load.Options, for RunOnHost.
+	Schedule    *load.Schedule
+	ClockServer string
 	// Faults names the faults to inject, in random order, while the traffic runs.
 	Faults []string
 	// AddsNode makes one more node, without a load process, join while the traffic runs.
@@ -101,21 +110,70 @@ func NormalizePlan(plan *load.Plan) error {
 		plan.EchoDuration = 0
 	}
 	plan.GroupDigits = resource.DefaultGroupDigits
-	return nil
+	return normalizeTopology(plan)
 }
 
-func (o *Options) normalize() (err error) {
-	if err := NormalizePlan(&o.Plan); err != nil {
-		return err
+// normalizeTopology gives a scenario with losses the racks or workers that it needs, and checks them.
+func normalizeTopology(plan *load.Plan) error {
+	const defaultRackCount, minServerCount = 4, 3
+	serverCount := plan.NodeCount - plan.WorkerCount
+	switch {
+	case plan.Scenario == workload.RackLoss:
+		plan.RackCount = cmp.Or(plan.RackCount, min(defaultRackCount, serverCount))
+		if plan.RackCount < minServerCount {
+			return fmt.Errorf("the rack count is %d: %s needs at least %d, so that a quorum remains",
+				plan.RackCount, plan.Scenario, minServerCount)
+		}
+	case plan.HasLosses():
+		if plan.WorkerCount = cmp.Or(plan.WorkerCount, min(plan.NodeCount*3/4, plan.NodeCount-minServerCount)); plan.WorkerCount < 1 {
+			return fmt.Errorf("the worker count is %d: %s needs at least 1", plan.WorkerCount, plan.Scenario)
+		}
+	case plan.WorkerCount > 0 && plan.HasPlacements():
+		return fmt.Errorf("%s makes every node a master, so it cannot have workers", plan.Scenario)
 	}
-	if o.Failure, err = workload.ParseChoice("failure", string(cmp.Or(o.Failure, FailureKill)),
-		[]Failure{FailureKill, FailureFreeze, FailureNone}); err != nil {
+	return localcluster.Topology{NodeCount: plan.NodeCount, WorkerCount: plan.WorkerCount, RackCount: plan.RackCount}.Validate()
+}
+
+// stopsSingleClients reports whether the run pauses or fences nodes outside of its losses.
+func (o *Options) stopsSingleClients() bool {
+	return len(o.Faults) > 0 || o.Scenario == workload.HeavyMaster || o.Scenario == workload.Overload ||
+		o.Scenario == workload.Stalls
+}
+
+func (o *Options) normalizeFailures() (err error) {
+	failures := []Failure{FailureKill, FailureFreeze, FailureNone}
+	if o.HasLosses() {
+		failures = []Failure{FailureFreeze, FailureKill, FailureStall, FailureNone}
+	}
+	if o.Failure, err = workload.ParseChoice("failure", string(cmp.Or(o.Failure, failures[0])), failures); err != nil {
 		return err
 	}
 	if o.Faults, err = parseFaults(o.Faults, o.NodeCount); err != nil {
 		return err
 	}
-	hasOwnEvents := o.HasPlacements() || o.Scenario == workload.Overload || o.Scenario == workload.Stalls
+	o.LostFraction = cmp.Or(o.LostFraction, DefaultLostFraction)
+	switch {
+	case !(o.LostFraction > 0 && o.LostFraction <= 1):
+		return fmt.Errorf("the lost fraction is %g: expected more than 0 and at most 1", o.LostFraction)
+	case o.NodesPerProcess < 0:
+		return fmt.Errorf("a load process is to drive %d nodes: expected at least 1", o.NodesPerProcess)
+	case o.stopsSingleClients() && (o.NodesPerProcess > 1 || o.Schedule != nil):
+		return errors.New("faults and the heavy-master, overload and stalls scenarios need one machine, and a load " +
+			"process for each node")
+	case o.AddsNode && (o.WorkerCount+o.RackCount > 0 || o.Schedule != nil):
+		return errors.New("a node can join only on one machine, in a cluster without workers and racks")
+	}
+	return nil
+}
+
+func (o *Options) normalize() error {
+	if err := NormalizePlan(&o.Plan); err != nil {
+		return err
+	}
+	if err := o.normalizeFailures(); err != nil {
+		return err
+	}
+	hasOwnEvents := o.HasPlacements() || o.HasLosses() || o.Scenario == workload.Overload || o.Scenario == workload.Stalls
 	if o.AddsNode && (len(o.Faults) > 0 || hasOwnEvents) {
 		return errors.New("a node can join in the studio, job-launch, stale-reports and migration-race scenarios " +
 			"only, without faults")
@@ -132,8 +190,15 @@ func (o *Options) normalize() (err error) {
 		o.Report = func(string, ...any) {}
 	}
 	cluster := &o.Cluster
+	cluster.WorkerCount, cluster.RackCount = o.WorkerCount, o.RackCount
+	cluster.FenceMethod = cmp.Or(cluster.FenceMethod, cluster.GetDefaultFenceMethod())
+	if cluster.Hosts.IsSet() != (o.Schedule != nil) {
+		return errors.New("a run on several machines needs both their hosts and a start time")
+	}
 	if cluster.MemoryCap == 0 {
 		cluster.MemoryCap = studioCapBytes * o.ResourceCount / int64(o.NodeCount) / workload.ResourcesPerNode
+		// The servers master the groups of the workers too.
+		cluster.MemoryCap = cluster.MemoryCap * int64(o.NodeCount) / int64(o.NodeCount-o.WorkerCount)
 		if o.Scenario == workload.Overload && o.Names != workload.Opaque {
 			cluster.MemoryCap /= overloadCapDivisor
 		}
@@ -143,7 +208,7 @@ func (o *Options) normalize() (err error) {
 		if !(o.Fill >= 0.01 && o.Fill < 1) {
 			return fmt.Errorf("the fill is %g: expected a fraction from 0.01 to below 1", o.Fill)
 		}
-		cluster.NodeMemoryCaps = computeTightCaps(o.Spec, o.Fill)
+		cluster.NodeMemoryCaps = computeTightCaps(o.Plan, o.Fill)
 	}
 	if digitCount, isSet := cluster.Settings[groupDigitsKey].(int64); isSet {
 		o.GroupDigits = int(digitCount)
@@ -153,6 +218,11 @@ func (o *Options) normalize() (err error) {
 	}
 	for _, name := range o.Faults {
 		cluster.UseProxies = cluster.UseProxies || faults[name].needsProxies
+	}
+	if cluster.Hosts.IsSet() {
+		if err := cluster.Hosts.Validate(cluster.GetTopology()); err != nil {
+			return err
+		}
 	}
 	o.FenceStopsClients = cluster.FenceMethod != string(fence.MethodLease)
 	o.UnpinsHeavyMaster = o.Scenario == workload.HeavyMaster && o.Failure == FailureNone
@@ -175,6 +245,8 @@ func GetDefaultDuration(scenario workload.Scenario) time.Duration {
 		return 2 * time.Second
 	case workload.Overload:
 		return 40 * time.Second
+	case workload.RackLoss, workload.FleetLoss, workload.WorkerChurn:
+		return 45 * time.Second
 	}
 	return 20 * time.Second
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -19,6 +20,8 @@ import (
 // The keys of Result.Latency that the code refers to.
 const (
 	classNonConflicting = "non_conflicting"
+	classBeforeFailure  = "before_failure"
+	classDuringFailure  = "during_failure"
 	classEcho           = "echo"
 )
 
@@ -46,6 +49,14 @@ func (r *request) getLatency() time.Duration {
 	return r.answer.Time - r.scheduled
 }
 
+// hasReportedConflict reports whether the request waited in a queue, or failed for another reason than a refusal.
+func (r *request) hasReportedConflict() bool {
+	if r.answer.Type == history.Granted {
+		return loftlock.Path(r.answer.Tag)&loftlock.PathQueued != 0
+	}
+	return r.answer.Type == history.Failed && r.answer.Tag != history.FailureRefused && r.answer.Tag != history.FailureOther
+}
+
 // histograms holds one latency distribution for each class of request.
 type histograms map[string]*hdrhistogram.Histogram
 
@@ -58,6 +69,17 @@ func (h histograms) get(class string) *hdrhistogram.Histogram {
 
 func (h histograms) record(class string, latency time.Duration) {
 	history.RecordDuration(h.get(class), latency)
+}
+
+// recordByRole records latency in class, and in a cluster with workers also in that class of node's role.
+func (a *analysis) recordByRole(target histograms, class string, node uint32, latency time.Duration) {
+	switch target.record(class, latency); {
+	case a.WorkerCount == 0:
+	case a.IsWorker(int(node) - 1):
+		target.record("worker_"+class, latency)
+	default:
+		target.record("server_"+class, latency)
+	}
 }
 
 // sessionSummary is what one session file contributes to a Result.
@@ -74,7 +96,7 @@ type sessionSummary struct {
 	lastRefusalTime              time.Duration
 	preloadStart, preloadEnd     time.Duration
 	firstFailureTime             time.Duration
-	// backlogEnds holds, for each recovery, the last answer to a request that its fence found waiting.
+	// backlogEnds holds, for each recovery, the last answer to a request that was sent before its fence and after the previous one.
 	backlogEnds []time.Duration
 	shotGrants  []shotGrant
 	// exposedCount requests overlapped another node's silence, among them delayedRequests.
@@ -154,11 +176,10 @@ func (s *sessionSummary) addRequest(current *request) {
 	if activity == workload.Preload && answer.Time < s.TrafficStart {
 		s.preloadStart, s.preloadEnd = cmp.Or(s.preloadStart, current.sent), max(s.preloadEnd, answer.Time)
 	}
-	for index, recovered := range s.recoveries {
-		isSurvivor := s.session.Node != recovered.node && s.session.AliveUntil > recovered.endTime
-		if isSurvivor && current.sent <= recovered.fenceTime {
-			s.backlogEnds[index] = max(s.backlogEnds[index], answer.Time)
-		}
+	if index, _ := slices.BinarySearchFunc(s.recoveries, current.sent, func(recovered recovery, sent time.Duration) int {
+		return cmp.Compare(recovered.fenceTime, sent)
+	}); index < len(s.recoveries) {
+		s.backlogEnds[index] = max(s.backlogEnds[index], answer.Time)
 	}
 	isMeasured := current.scheduled >= s.GetTime(0) && current.scheduled < s.GetTime(1) && activity.IsTraffic()
 	if isMeasured {
@@ -181,7 +202,7 @@ func (s *sessionSummary) addAcquire(current *request, activity workload.Activity
 	switch {
 	case activity == workload.SearchDirectory || activity == workload.ReadJobAsset:
 		s.histograms.record("job_launch", latency)
-	case activity == workload.Playback && !s.isStalled(s.session.Node, current.scheduled):
+	case activity == workload.Playback && !s.silences.isStalled(s.session.Node, current.scheduled):
 		s.frameCount++
 		if latency > frameDeadline {
 			s.lateFrameCount++
@@ -225,8 +246,8 @@ func (s *sessionSummary) addGrant(current *request, activity workload.Activity, 
 
 func (s *sessionSummary) addNonConflicting(current *request, activity workload.Activity) {
 	latency := current.getLatency()
-	s.histograms.record(classNonConflicting, latency)
-	if s.Scenario == workload.Stalls && !s.isStalled(s.session.Node, current.scheduled) {
+	s.recordByRole(s.histograms, classNonConflicting, s.session.Node, latency)
+	if s.Scenario == workload.Stalls && !s.silences.isStalled(s.session.Node, current.scheduled) {
 		s.histograms.record("unstalled_nodes", latency)
 	}
 	if s.join != nil {
@@ -236,35 +257,43 @@ func (s *sessionSummary) addNonConflicting(current *request, activity workload.A
 	// A request that was sent just before a failure is delayed by it too.
 	if isSteady := max(current.sent, current.answer.Time) < s.firstFailureTime; isSteady &&
 		s.firstFailureTime != forever {
-		s.histograms.record("before_failure", latency)
+		s.recordByRole(s.histograms, classBeforeFailure, s.session.Node, latency)
 		if activity == workload.Bystander {
 			s.histograms.record("other_groups_before_failure", latency)
 		}
 	}
-	for _, recovered := range s.recoveries {
-		if activity == workload.Bystander && current.scheduled >= recovered.fenceTime &&
-			current.scheduled <= recovered.endTime {
+	for index := 0; activity == workload.Bystander && index < len(s.recoveries); index++ {
+		if recovered := &s.recoveries[index]; current.scheduled >= recovered.fenceTime && current.scheduled <= recovered.endTime {
 			s.histograms.record("other_groups_during_recovery", latency)
 		}
 	}
 }
 
-// readSessions summarizes the files in and below directory that end in suffix, in parallel.
+// readSessions summarizes the files in and below directory that end in suffix, in parallel. It moves their
+// histograms to total, and leaves only those of classNonConflicting, to bound the memory of a large run.
 func (a *analysis) readSessions(
-	directory, suffix string, handle func(*sessionSummary, *request),
+	directory, suffix string, handle func(*sessionSummary, *request), total histograms,
 ) ([]*sessionSummary, error) {
 	paths, err := history.ListFiles(directory, suffix)
 	summaries, errs := make([]*sessionSummary, len(paths)), make([]error, len(paths))
 	semaphore := make(chan struct{}, runtime.GOMAXPROCS(0))
 	var group sync.WaitGroup
+	var mutex sync.Mutex
+	firstFailureTime := a.getFirstFailureTime()
 	for index, path := range paths {
 		summaries[index] = &sessionSummary{
-			analysis: a, histograms: make(histograms), firstFailureTime: a.getFirstFailureTime(),
+			analysis: a, histograms: make(histograms), firstFailureTime: firstFailureTime,
 			backlogEnds: make([]time.Duration, len(a.recoveries)),
 		}
 		semaphore <- struct{}{}
 		group.Go(func() {
 			errs[index] = summaries[index].readSession(path, handle)
+			mutex.Lock()
+			maps.DeleteFunc(summaries[index].histograms, func(class string, histogram *hdrhistogram.Histogram) bool {
+				total.get(class).Merge(histogram)
+				return class != classNonConflicting
+			})
+			mutex.Unlock()
 			<-semaphore
 		})
 	}
@@ -274,16 +303,14 @@ func (a *analysis) readSessions(
 
 // summarizeRequests computes the figures that come from the sessions' records, and returns the sessions.
 func (a *analysis) summarizeRequests(directory string) (sessions []history.Session, err error) {
-	summaries, err := a.readSessions(directory, history.SessionSuffix, (*sessionSummary).addRequest)
-	echoSummaries, echoErr := a.readSessions(directory, load.EchoSuffix, (*sessionSummary).addEcho)
+	total := make(histograms)
+	summaries, err := a.readSessions(directory, history.SessionSuffix, (*sessionSummary).addRequest, total)
+	_, echoErr := a.readSessions(directory, load.EchoSuffix, (*sessionSummary).addEcho, total)
 	if err := errors.Join(err, echoErr); err != nil {
 		return nil, err
 	}
-	total := make(histograms)
-	for _, summary := range slices.Concat(summaries, echoSummaries) {
-		for class, histogram := range summary.histograms {
-			total.get(class).Merge(histogram)
-		}
+	if err := a.summarizeDelays(directory, summaries, total); err != nil {
+		return nil, err
 	}
 	for class, histogram := range total {
 		a.addLatency(class, histogram)
@@ -311,7 +338,8 @@ func (a *analysis) summarizeRequests(directory string) (sessions []history.Sessi
 	result.OpsPerDaemonCPUSecond = divide(result.OpsPerSecond, result.DaemonCores)
 	a.summarizeRequestsByNode(summaries)
 	a.summarizeRecoveries(summaries)
-	return sessions, a.summarizeDelays(directory, summaries)
+	a.summarizePreload(summaries)
+	return sessions, nil
 }
 
 func (a *analysis) addLatency(class string, histogram *hdrhistogram.Histogram) {
@@ -361,12 +389,25 @@ func (o *OverloadResult) addSession(summary *sessionSummary, isScanner bool) {
 
 // summarizeRecoveries ends each recovery when both the daemons and the waiting clients are done.
 func (a *analysis) summarizeRecoveries(summaries []*sessionSummary) {
-	for index, current := range a.recoveries {
-		endTime := current.endTime
-		for _, summary := range summaries {
-			endTime = max(endTime, summary.backlogEnds[index])
+	endTimes := make([]time.Duration, len(a.recoveries))
+	for _, summary := range summaries {
+		node, backlogEnd := summary.session.Node, time.Duration(0)
+		for index, current := range a.recoveries {
+			backlogEnd = max(backlogEnd, summary.backlogEnds[index])
+			if node != current.node && summary.session.AliveUntil > current.endTime && backlogEnd > 0 {
+				endTimes[index] = max(endTimes[index], backlogEnd)
+				a.recoveryDurations[node] = max(a.recoveryDurations[node], max(backlogEnd, current.fenceTime)-current.failureTime)
+			}
 		}
+	}
+	for index, current := range a.recoveries {
+		endTime := max(current.endTime, endTimes[index])
 		a.result.RecoverySeconds = max(a.result.RecoverySeconds, (endTime - current.fenceTime).Seconds())
 		a.result.OutageSeconds = max(a.result.OutageSeconds, (endTime - current.failureTime).Seconds())
 	}
+	var completions []completion
+	for node, duration := range a.recoveryDurations {
+		completions = append(completions, completion{node, duration})
+	}
+	a.addPhase(phaseRecovery, completions)
 }

@@ -61,17 +61,21 @@ type Result struct {
 	LoadCores             float64 `json:"load_cores"`
 	OpsPerDaemonCPUSecond float64 `json:"ops_per_daemon_cpu_second"`
 
-	RecoverySeconds          float64         `json:"recovery_seconds"`
-	OutageSeconds            float64         `json:"outage_seconds"`
-	UnplannedFailureCount    int             `json:"unplanned_failure_count"`
-	UnplannedFailureNodes    []uint32        `json:"unplanned_failure_nodes,omitempty"`
-	UnplannedSuspensionCount int             `json:"unplanned_suspension_count"`
-	UnplannedSuspensionNodes []uint32        `json:"unplanned_suspension_nodes,omitempty"`
-	Faults                   []FaultRecord   `json:"faults,omitempty"`
-	Delays                   *DelayResult    `json:"delays,omitempty"`
-	Overload                 *OverloadResult `json:"overload,omitempty"`
-	Join                     *JoinResult     `json:"join,omitempty"`
-	Nodes                    []NodeResult    `json:"node_results"`
+	RecoverySeconds          float64                `json:"recovery_seconds"`
+	OutageSeconds            float64                `json:"outage_seconds"`
+	UnplannedFailureCount    int                    `json:"unplanned_failure_count"`
+	UnplannedFailureNodes    []uint32               `json:"unplanned_failure_nodes,omitempty"`
+	UnplannedSuspensionCount int                    `json:"unplanned_suspension_count"`
+	UnplannedSuspensionNodes []uint32               `json:"unplanned_suspension_nodes,omitempty"`
+	Delayed42Fraction        float64                `json:"delayed_42ms_fraction"`
+	Delayed1500Fraction      float64                `json:"delayed_1500ms_fraction"`
+	Phases                   map[string]PhaseResult `json:"phases"`
+	Roles                    map[string]RoleResult  `json:"roles"`
+	Faults                   []FaultRecord          `json:"faults,omitempty"`
+	Delays                   *DelayResult           `json:"delays,omitempty"`
+	Overload                 *OverloadResult        `json:"overload,omitempty"`
+	Join                     *JoinResult            `json:"join,omitempty"`
+	Nodes                    []NodeResult           `json:"node_results"`
 
 	CheckedGrantCount int64           `json:"checked_grant_count"`
 	ViolationCount    int64           `json:"violation_count"`
@@ -120,6 +124,17 @@ type OverloadResult struct {
 	LastRefusalSeconds float64 `json:"last_refusal_seconds"`
 }
 
+// RoleResult holds the daemons' figures of one role. A maximum is that of one daemon.
+type RoleResult struct {
+	NodeCount            int     `json:"node_count"`
+	Cores                float64 `json:"cores"`
+	MaxCores             float64 `json:"max_cores"`
+	MaxCoresNode         uint32  `json:"max_cores_node"`
+	MaxIdleResidentBytes int64   `json:"max_idle_resident_bytes"`
+	MaxResidentBytes     int64   `json:"max_resident_bytes"`
+	MaxPeerCount         int     `json:"max_peer_count"`
+}
+
 // NodeResult holds one node's figures. The gauges are those at the start of the measurement.
 type NodeResult struct {
 	Node                    uint32  `json:"node"`
@@ -133,8 +148,13 @@ type NodeResult struct {
 	Cores                   float64 `json:"cores"`
 }
 
-// Err returns an error if the run had a violation, or if a healthy node failed or was suspended.
+// Err returns an error if the run had a violation, if a healthy node failed or was suspended, or if a removal or
+// a join did not finish.
 func (r *Result) Err() error {
+	if fences, rejoins := r.Phases[phaseFence], r.Phases[phaseRejoin]; fences.UnfinishedCount+rejoins.UnfinishedCount > 0 {
+		return fmt.Errorf("the run had %d violations, %d lost nodes that were not removed and %d that did not rejoin",
+			r.ViolationCount, fences.UnfinishedCount, rejoins.UnfinishedCount)
+	}
 	if r.ViolationCount > 0 || r.UnplannedFailureCount > 0 || r.UnplannedSuspensionCount > 0 {
 		return fmt.Errorf("the run had %d violations, %d unplanned failures and %d unplanned suspensions",
 			r.ViolationCount, r.UnplannedFailureCount, r.UnplannedSuspensionCount)

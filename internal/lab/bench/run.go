@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -37,14 +38,22 @@ type runner struct {
 	cluster *localcluster.Cluster
 	// loadBinary is the executable of the load processes.
 	loadBinary string
-	// workers holds the latest load process of each node, by index.
-	workers  []*worker
+	// clock is the history's.
+	clock    history.Clock
+	losses   []loss
+	joinLog  *history.Log[joinRecord]
 	timeline load.Timeline
 	events   *history.EventLog
 	faultLog *history.Log[FaultRecord]
 	random   *rand.Rand
 	// unresponsiveNode, unless zero, is not asked for the cluster's status.
 	unresponsiveNode int
+
+	// mutex guards the rest while workers are replaced.
+	mutex sync.Mutex
+	// processes holds the load processes, and latestProcesses the latest one by node number.
+	processes       []*loadProcess
+	latestProcesses map[int]*loadProcess
 	// fenceTimes holds the last fence of each node that is in the event log.
 	fenceTimes map[int]time.Duration
 }
@@ -71,10 +80,7 @@ func runScript(
 	if err != nil {
 		return nil, err
 	}
-	r := &runner{
-		Options: options, random: rand.New(rand.NewPCG(options.Seed, ^uint64(0))),
-		fenceTimes: make(map[int]time.Duration),
-	}
+	r := newRunner(options)
 	defer func() {
 		hasFailed := err != nil || result.Err() != nil
 		if hasFailed && ctx.Err() == nil && r.cluster != nil {
@@ -83,7 +89,7 @@ func runScript(
 			err = errors.Join(err, os.RemoveAll(options.Directory))
 		}
 	}()
-	if err := r.runCluster(ctx, script); err != nil {
+	if err := r.runCluster(ctx, func() error { return r.runPhases(ctx, script) }); err != nil {
 		return nil, err
 	}
 	options.Report("Checking the history")
@@ -94,6 +100,13 @@ func runScript(
 	return result, err
 }
 
+func newRunner(options Options) *runner {
+	return &runner{
+		Options: options, random: rand.New(rand.NewPCG(options.Seed, ^uint64(0))), losses: options.planLosses(),
+		latestProcesses: make(map[int]*loadProcess), fenceTimes: make(map[int]time.Duration),
+	}
+}
+
 func createOutputDirectory(path string) error {
 	if entries, _ := os.ReadDir(path); len(entries) > 0 {
 		return fmt.Errorf("the output directory %s is not empty", path)
@@ -101,7 +114,8 @@ func createOutputDirectory(path string) error {
 	return os.MkdirAll(path, 0o755)
 }
 
-func (r *runner) runCluster(ctx context.Context, script func(*runner, context.Context) error) (err error) {
+// runCluster starts the daemons, calls run, and ends all processes.
+func (r *runner) runCluster(ctx context.Context, run func() error) (err error) {
 	if r.events, err = history.OpenLog[history.Event](filepath.Join(r.Directory,
 		"cluster"+history.EventSuffix)); err != nil {
 		return err
@@ -111,6 +125,14 @@ func (r *runner) runCluster(ctx context.Context, script func(*runner, context.Co
 		return err
 	}
 	defer func() { err = errors.Join(err, r.faultLog.Close()) }()
+	if r.joinLog, err = history.OpenLog[joinRecord](filepath.Join(r.Directory, "cluster"+joinSuffix)); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.joinLog.Close()) }()
+	r.Cluster.OnServing = func(node int, elapsed time.Duration) {
+		now := r.clock.Now()
+		r.joinLog.Append(joinRecord{Node: uint32(node), Start: now - elapsed, End: now})
+	}
 
 	if len(r.Cluster.NodeMemoryCaps) > 0 {
 		r.Report("Starting %d nodes with unequal caps", r.NodeCount)
@@ -128,12 +150,26 @@ func (r *runner) runCluster(ctx context.Context, script func(*runner, context.Co
 	if r.DaemonBinary != "" {
 		r.Cluster.Binary, r.Cluster.IsOtherVersion = r.DaemonBinary, true
 	}
-	startContext, cancel := context.WithTimeout(ctx, clusterTimeout)
+	startTimeout := clusterTimeout
+	if r.Schedule != nil {
+		startTimeout = time.Duration(r.Schedule.Start.UnixNano()) - r.clock.Now()
+	}
+	startContext, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if r.cluster, err = localcluster.Start(startContext, r.Cluster); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.killProcesses()) }()
+	for _, nodes := range r.groupNodes(slices.DeleteFunc(r.cluster.ListLocalNodes(), func(node int) bool { return node > r.NodeCount })) {
+		if err := r.addLoadProcess(nodes, false); err != nil {
+			return err
+		}
+	}
+	return run()
+}
+
+// runPhases lets the load processes run each phase together, and calls script when the traffic starts.
+func (r *runner) runPhases(ctx context.Context, script func(*runner, context.Context) error) error {
 	if err := r.loadCluster(ctx); err != nil {
 		return err
 	}
@@ -146,50 +182,36 @@ func (r *runner) runCluster(ctx context.Context, script func(*runner, context.Co
 	return r.finishRun(ctx)
 }
 
-// loadCluster starts the load processes and runs the phases before the traffic.
+// loadCluster runs the phases before the traffic.
 func (r *runner) loadCluster(ctx context.Context) error {
-	for index := range r.NodeCount {
-		worker, err := r.startWorker(index)
-		if err != nil {
-			return err
-		}
-		r.workers = append(r.workers, worker)
-	}
-	if err := r.waitForWorkers(ctx); err != nil {
+	if err := r.waitForLoadProcesses(ctx); err != nil {
 		return err
 	}
 	r.Report("Taking the held locks on %d resources", r.ResourceCount)
 	r.sendCommand(load.Command{Phase: load.Preload})
-	if err := r.waitForWorkers(ctx); err != nil || !r.HasPlacements() {
+	if err := r.waitForLoadProcesses(ctx); err != nil || !r.HasPlacements() {
 		return err
 	}
 	r.Report("Moving groups to the scenario's masters")
 	r.sendCommand(load.Command{Phase: load.Place})
-	return r.waitForWorkers(ctx)
-}
-
-func (r *runner) startWorker(index int) (*worker, error) {
-	options := load.Options{
-		Plan: r.Plan, Index: index, SocketPath: r.cluster.GetSocketPath(index + 1), Directory: r.Directory,
-	}
-	return startWorker(r.loadBinary, options)
+	return r.waitForLoadProcesses(ctx)
 }
 
 func (r *runner) sendCommand(command load.Command) {
-	for _, worker := range r.workers {
-		worker.send(command)
+	for _, process := range r.processes {
+		process.send(command)
 	}
 }
 
-// waitForWorkers waits for the end of the phase, and fails as soon as any load process does.
-func (r *runner) waitForWorkers(ctx context.Context) error {
+// waitForLoadProcesses waits for the end of the phase, and fails as soon as any load process does.
+func (r *runner) waitForLoadProcesses(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	results := make(chan error)
-	for _, worker := range r.workers {
-		go func() { results <- worker.wait(ctx) }()
+	for _, process := range r.processes {
+		go func() { results <- process.wait(ctx) }()
 	}
-	for range r.workers {
+	for range r.processes {
 		if err := <-results; err != nil {
 			cancel(err)
 		}
@@ -200,13 +222,18 @@ func (r *runner) waitForWorkers(ctx context.Context) error {
 // waitForSurvivors waits for the end of the phase, and drops the load processes
 // that have ended. Analyze decides whether a fault accounts for them.
 func (r *runner) waitForSurvivors(ctx context.Context) error {
-	for _, worker := range r.workers {
-		if err := worker.wait(ctx); err != nil && ctx.Err() == nil && r.cluster.IsRunning(worker.node) {
+	for _, process := range r.processes {
+		if err := process.wait(ctx); err != nil && ctx.Err() == nil && r.isExpectedToRun(process) {
 			r.Report("%v", err)
 		}
 	}
-	r.workers = slices.DeleteFunc(r.workers, func(w *worker) bool { return !w.isRunning() })
+	r.processes = slices.DeleteFunc(r.processes, func(w *loadProcess) bool { return !w.isRunning() })
 	return context.Cause(ctx)
+}
+
+// isExpectedToRun reports whether the runner has not killed process, and one of its daemons runs.
+func (r *runner) isExpectedToRun(process *loadProcess) bool {
+	return !process.isKilled.Load() && slices.ContainsFunc(process.nodes, r.cluster.IsRunning)
 }
 
 // finishRun runs the phases after the traffic, and lets the load processes close their sessions.
@@ -224,16 +251,16 @@ func (r *runner) finishRun(ctx context.Context) error {
 		}
 	}
 	r.recordFences()
-	for _, worker := range r.workers {
-		_ = worker.input.Close() // It fails only if the process has exited.
+	for _, process := range r.processes {
+		_ = process.input.Close() // It fails only if the process has exited.
 	}
-	for _, worker := range r.workers {
+	for _, process := range r.processes {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case <-worker.exited:
-			if worker.exitErr != nil {
-				r.Report("%v", worker.exitErr)
+		case <-process.exited:
+			if process.exitErr != nil {
+				r.Report("%v", process.exitErr)
 			}
 		}
 	}
@@ -248,31 +275,34 @@ func (r *runner) measureEcho(ctx context.Context) error {
 	if err := config.NewKey().Write(daemon.KeyFile); err != nil {
 		return err
 	}
-	for _, worker := range r.workers {
+	for node := 1; node <= r.NodeCount; node++ {
+		if !r.cluster.IsRunning(node) || !r.getLoadProcess(node).isRunning() {
+			continue
+		}
 		// Each node has a loopback host of its own, on which a port that is free now stays free.
-		host, _, _ := net.SplitHostPort(r.cluster.GetListenAddress(worker.node))
+		host, _, _ := net.SplitHostPort(r.cluster.GetListenAddress(node))
 		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", net.JoinHostPort(host, "0"))
 		if err != nil {
 			return err
 		}
+		daemon.Nodes = append(daemon.Nodes, uint32(node))
 		daemon.Addresses = append(daemon.Addresses, listener.Addr().String())
 		if err := listener.Close(); err != nil {
 			return err
 		}
 	}
-	for index, worker := range r.workers {
-		daemon.Index = index
-		worker.send(load.Command{Phase: load.StartEcho, EchoDaemon: daemon})
-	}
-	if err := r.waitForWorkers(ctx); err != nil {
+	r.sendCommand(load.Command{Phase: load.StartEcho, EchoDaemon: daemon})
+	if err := r.waitForLoadProcesses(ctx); err != nil {
 		return err
 	}
 	r.sendCommand(load.Command{Phase: load.Echo, Start: boottime.Now() + startDelay})
-	return r.waitForWorkers(ctx)
+	return r.waitForLoadProcesses(ctx)
 }
 
 // recordFences logs the fences that the local fence agent has confirmed since the last call.
 func (r *runner) recordFences() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for node := 1; node <= r.NodeCount; node++ {
 		if fenceTime, isFenced := r.cluster.GetFenceTime(node); isFenced && fenceTime != r.fenceTimes[node] {
 			r.fenceTimes[node] = fenceTime
@@ -287,21 +317,29 @@ func (r *runner) recordFences() {
 // killProcesses ends the run's processes. A drain would only move groups that nobody needs.
 func (r *runner) killProcesses() error {
 	var errs []error
-	for _, worker := range r.workers {
-		errs = append(errs, worker.sendSignal(syscall.SIGKILL))
+	for _, process := range r.processes {
+		errs = append(errs, process.sendSignal(syscall.SIGKILL))
 	}
-	for node := 1; node <= r.cluster.GetNodeCount(); node++ {
-		errs = append(errs, r.cluster.PauseNode(node)) // so that none starts to fence the others
-	}
-	for node := 1; node <= r.cluster.GetNodeCount(); node++ {
-		errs = append(errs, r.cluster.KillNode(node))
-	}
-	for _, worker := range r.workers {
-		<-worker.exited
+	nodes := r.cluster.ListLocalNodes()
+	// The pause keeps each from starting to fence the others.
+	errs = append(errs, forEachNode(nodes, r.cluster.PauseNode), forEachNode(nodes, r.cluster.KillNode))
+	for _, process := range r.processes {
+		<-process.exited
 	}
 	return errors.Join(append(errs, r.cluster.Close())...)
 }
 
-func sleepUntil(ctx context.Context, deadline time.Duration) error {
-	return load.Sleep(ctx, deadline-boottime.Now())
+func (r *runner) sleepUntil(ctx context.Context, deadline time.Duration) error {
+	return load.Sleep(ctx, deadline-r.clock.Now())
+}
+
+// forEachNode calls function for all nodes concurrently.
+func forEachNode(nodes []int, function func(node int) error) error {
+	errs := make([]error, len(nodes))
+	var group sync.WaitGroup
+	for index, node := range nodes {
+		group.Go(func() { errs[index] = function(node) })
+	}
+	group.Wait()
+	return errors.Join(errs...)
 }

@@ -211,15 +211,20 @@ func TestInterruptedDemoCleansUp(t *testing.T) {
 
 func TestRunRejectsBadOptions(t *testing.T) {
 	for expected, changeOptions := range map[string]func(*Options){
-		`unknown fault "flood"`:   func(o *Options) { o.Faults = []string{"kill", "flood"} },
-		`unknown failure "melt"`:  func(o *Options) { o.Failure = "melt" },
-		"faults need at least 3":  func(o *Options) { o.Faults, o.NodeCount = []string{"all"}, 2 },
-		"faults can be injected":  func(o *Options) { o.Faults, o.Scenario = []string{"kill"}, workload.Footprint },
-		"a node can join":         func(o *Options) { o.AddsNode, o.Faults = true, []string{"kill"} },
-		`the baseline is "best"`:  func(o *Options) { o.Variant.Baseline = "Best" },
-		"the duration is 0s":      func(o *Options) { o.Duration = 0 },
-		"the pipeline depth is 0": func(o *Options) { o.Depth = 0 },
-		"is not empty":            func(o *Options) { o.Directory = filepath.Dir(t.TempDir()) },
+		`unknown fault "flood"`:        func(o *Options) { o.Faults = []string{"kill", "flood"} },
+		`unknown failure "melt"`:       func(o *Options) { o.Failure = "melt" },
+		"faults need at least 3":       func(o *Options) { o.Faults, o.NodeCount = []string{"all"}, 2 },
+		"faults can be injected":       func(o *Options) { o.Faults, o.Scenario = []string{"kill"}, workload.Footprint },
+		"a node can join":              func(o *Options) { o.AddsNode, o.Faults = true, []string{"kill"} },
+		`the baseline is "best"`:       func(o *Options) { o.Variant.Baseline = "Best" },
+		"so that a quorum remains":     func(o *Options) { o.Scenario, o.RackCount = workload.RackLoss, 2 },
+		"the worker count is 0":        func(o *Options) { o.Scenario = workload.FleetLoss },
+		"cannot have workers":          func(o *Options) { o.Scenario, o.WorkerCount = workload.Footprint, 1 },
+		"the lost fraction is 1.5":     func(o *Options) { o.LostFraction = 1.5 },
+		"a load process for each node": func(o *Options) { o.Faults, o.NodesPerProcess = []string{"kill"}, 2 },
+		"the duration is 0s":           func(o *Options) { o.Duration = 0 },
+		"the pipeline depth is 0":      func(o *Options) { o.Depth = 0 },
+		"is not empty":                 func(o *Options) { o.Directory = filepath.Dir(t.TempDir()) },
 	} {
 		options := makeOptions(workload.Studio, 3)
 		changeOptions(&options)

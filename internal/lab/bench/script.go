@@ -28,6 +28,8 @@ type FaultRecord struct {
 	// Start is the time of the injection, and End that at which the cluster was whole again.
 	Start time.Duration `json:"start_ns"`
 	End   time.Duration `json:"end_ns"`
+	// InjectionEnd, if it is after Start, is the time by which the fault had reached all its nodes.
+	InjectionEnd time.Duration `json:"injection_end_ns,omitempty"`
 	// EvictableNodes lists the nodes that the fault may cost their locks.
 	EvictableNodes []int `json:"evictable_nodes"`
 	// StalledNodes lists the nodes that the fault pauses, which may suspend them.
@@ -38,7 +40,7 @@ type FaultRecord struct {
 func (r *runner) runScenario(ctx context.Context) error {
 	switch {
 	case r.Scenario == workload.HeavyMaster && r.Failure != FailureNone:
-		if err := sleepUntil(ctx, r.timeline.GetTime(heavyFailureStart)); err != nil {
+		if err := r.sleepUntil(ctx, r.timeline.GetTime(heavyFailureStart)); err != nil {
 			return err
 		}
 		return r.failNode(ctx, r.GetHeavyNode()+1, r.Failure)
@@ -46,6 +48,8 @@ func (r *runner) runScenario(ctx context.Context) error {
 		return r.killNodesInTurn(ctx)
 	case r.Scenario == workload.Stalls:
 		return r.runStalls(ctx)
+	case r.HasLosses():
+		return r.runLosses(ctx)
 	case r.AddsNode:
 		return r.joinSpareNode(ctx)
 	case len(r.Faults) > 0:
@@ -92,7 +96,7 @@ func (r *runner) killDaemon(node int) error {
 }
 
 func (r *runner) recordStop(node int) {
-	r.events.Append(history.Event{Type: history.EventStopped, Time: boottime.Now(), Node: uint32(node)})
+	r.events.Append(history.Event{Type: history.EventStopped, Time: r.clock.Now(), Node: uint32(node)})
 }
 
 // killNodesInTurn kills nearly half of the nodes, which is more than the recovery reserve covers.
@@ -101,7 +105,7 @@ func (r *runner) killNodesInTurn(ctx context.Context) error {
 	for index := range killCount {
 		fraction := load.OverloadFailureStart +
 			(load.OverloadReleaseStart-load.OverloadFailureStart)*float64(index)/float64(killCount)
-		if err := sleepUntil(ctx, r.timeline.GetTime(fraction)); err != nil {
+		if err := r.sleepUntil(ctx, r.timeline.GetTime(fraction)); err != nil {
 			return err
 		}
 		if index == 1 {
@@ -165,7 +169,7 @@ func (r *runner) injectFaults(ctx context.Context) error {
 		if len(order) == 0 {
 			order = r.random.Perm(len(r.Faults))
 		}
-		if err := sleepUntil(ctx, next); err != nil {
+		if err := r.sleepUntil(ctx, next); err != nil {
 			return err
 		}
 		if err := r.injectFault(ctx, r.Faults[order[0]]); err != nil {
@@ -197,7 +201,7 @@ func (r *runner) injectFault(ctx context.Context, name string) error {
 	record.End, record.EvictableNodes = boottime.Now(), current.evictableNodes
 	record.StalledNodes = current.stalledNodes
 	r.faultLog.Append(record)
-	return errors.Join(err, r.replaceWorkers())
+	return errors.Join(err, r.replaceLoadProcesses())
 }
 
 // restoreCluster starts the stopped nodes until every node serves and no recovery runs.
@@ -234,19 +238,15 @@ func (r *runner) startStoppedNodes() (err error) {
 	return err
 }
 
-// replaceWorkers gives each node that has lost its load process a new one, which joins the traffic.
-func (r *runner) replaceWorkers() error {
-	for index, previous := range r.workers {
-		if previous.isRunning() {
+// replaceLoadProcesses gives each node that has lost its load process a new one, which joins the traffic.
+func (r *runner) replaceLoadProcesses() error {
+	for node := 1; node <= r.NodeCount; node++ {
+		if r.getLoadProcess(node).isRunning() {
 			continue
 		}
-		worker, err := r.startWorker(index)
-		if err != nil {
+		if err := r.addLoadProcess([]int{node}, true); err != nil {
 			return err
 		}
-		r.workers[index] = worker
-		worker.send(load.Command{Phase: load.Preload})
-		worker.send(load.Command{Phase: load.Traffic, Start: r.timeline.TrafficStart})
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/lab/bench/load"
@@ -34,12 +33,12 @@ func (r *runner) runStalls(ctx context.Context) error {
 			start, hasFailed = r.timeline.GetTime(stallFailureStart), true
 			waitDuringStall = func() error {
 				r.recordFailure(failingNode, FailureKill)
-				return errors.Join(r.killDaemon(failingNode), sleepUntil(ctx, start+stallDuration))
+				return errors.Join(r.killDaemon(failingNode), r.sleepUntil(ctx, start+stallDuration))
 			}
 		case start+duration >= r.timeline.GetTime(1):
 			return r.waitForRemoval(ctx, failingNode)
 		}
-		if err := sleepUntil(ctx, start); err != nil {
+		if err := r.sleepUntil(ctx, start); err != nil {
 			return err
 		}
 		if err := r.stallMachine(ctx, stalledNode, waitDuringStall); err != nil {
@@ -51,18 +50,11 @@ func (r *runner) runStalls(ctx context.Context) error {
 // stallMachine keeps the daemon and the load process of node stopped while wait runs.
 func (r *runner) stallMachine(ctx context.Context, node int, wait func() error) error {
 	record := FaultRecord{Name: stallName, Start: boottime.Now(), StalledNodes: []int{node}}
-	err := (&injection{runner: r, node: node}).pauseWorker(ctx, func(context.Context, *injection) error {
+	err := (&injection{runner: r, node: node}).pauseLoadProcess(ctx, func(context.Context, *injection) error {
 		return errors.Join(r.cluster.PauseNode(node), wait(), r.cluster.ResumeNode(node))
 	})
 	record.End = boottime.Now()
 	r.faultLog.Append(record)
 	r.Report("Node %d stalled for %v", node, (record.End - record.Start).Round(time.Millisecond))
 	return err
-}
-
-// isStalled reports whether a fault had paused node at the time now.
-func (a *analysis) isStalled(node uint32, now time.Duration) bool {
-	return slices.ContainsFunc(a.faults, func(fault FaultRecord) bool {
-		return fault.Start <= now && now <= fault.End && slices.Contains(fault.StalledNodes, int(node))
-	})
 }

@@ -39,6 +39,16 @@ func (d *DelayResult) writeText(text *strings.Builder) {
 	}
 }
 
+func (r *Result) writePhases(text *strings.Builder) {
+	fmt.Fprintf(text, "\n%-29s %9s %10s %10s %10s %10s\n", "Phase (s; -1 is never)", "nodes", "half", "90%", "last", "last node")
+	for _, name := range phases {
+		if phase, hasRun := r.Phases[name]; hasRun {
+			fmt.Fprintf(text, "%-29s %9d %10.2f %10.2f %10.2f %10d\n",
+				name, phase.NodeCount, phase.HalfSeconds, phase.MostSeconds, phase.LastSeconds, phase.LastNode)
+		}
+	}
+}
+
 // WriteText writes the main figures for a terminal.
 func (r *Result) WriteText(output io.Writer) error {
 	var text strings.Builder
@@ -67,6 +77,17 @@ func (r *Result) WriteText(output io.Writer) error {
 	}
 	writeLine("CPU", "daemons %.2f cores, echo daemons %.2f, load processes %.2f",
 		r.DaemonCores, r.EchoCores, r.LoadCores)
+	for _, name := range slices.Sorted(maps.Keys(r.Roles)) {
+		if role := r.Roles[name]; len(r.Roles) > 1 {
+			writeLine("", "%d %ss: %.2f cores, up to %.2f on node %d; up to %s resident (%s idle) and %d peers",
+				role.NodeCount, name, role.Cores, role.MaxCores, role.MaxCoresNode, bytesize.Format(role.MaxResidentBytes),
+				bytesize.Format(role.MaxIdleResidentBytes), role.MaxPeerCount)
+		}
+	}
+	if r.Delays != nil {
+		writeLine("Delayed", "%.2f%% of the survivors' non-conflicting requests waited over %v, and %.2f%% over %v",
+			100*r.Delayed42Fraction, frameDeadline, 100*r.Delayed1500Fraction, load.LongDelayThreshold)
+	}
 	if r.OutageSeconds > 0 {
 		writeLine("Recovery", "%.3f s after the fence, %.3f s after the failure", r.RecoverySeconds, r.OutageSeconds)
 	}
@@ -86,6 +107,7 @@ func (r *Result) WriteText(output io.Writer) error {
 			overload.ScannerRefusedCount, overload.OtherRefusedCount, 100*overload.FilledMemoryFraction,
 			overload.PeakUnmasteredCount, overload.FinalUnmasteredCount)
 	}
+	r.writePhases(&text)
 	if r.Delays != nil {
 		r.Delays.writeText(&text)
 	}

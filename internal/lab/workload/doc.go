@@ -28,6 +28,10 @@
 //   - handoff: Each node rewrites 60 new files for 2 s, and another node then reads each about once
 //   - own-files: Nine in ten requests of a node are for 600 files of its own, which start on another node. The rest
 //     are for those of random nodes
+//   - rack-loss, fleet-loss: studio. After a third of the measurement, the last rack of servers fails, or the last
+//     workers do, all at once and with their clients
+//   - worker-churn: studio. From a sixth of the measurement on, a random worker fails every 2 s. Once it is removed, a
+//     new daemon with its name and an empty disk joins, and takes the same held locks
 //
 // # Held locks
 //

@@ -23,12 +23,15 @@ const (
 	ShortScans    Scenario = "short-scans"
 	Handoff       Scenario = "handoff"
 	OwnFiles      Scenario = "own-files"
+	RackLoss      Scenario = "rack-loss"
+	FleetLoss     Scenario = "fleet-loss"
+	WorkerChurn   Scenario = "worker-churn"
 )
 
 // Scenarios lists all scenarios.
 var Scenarios = []Scenario{
 	Studio, Footprint, HeavyMaster, StaleReports, MigrationRace, Overload, JobLaunch, Stalls,
-	SharedTree, ShortScans, Handoff, OwnFiles,
+	SharedTree, ShortScans, Handoff, OwnFiles, RackLoss, FleetLoss, WorkerChurn,
 }
 
 const (
@@ -37,7 +40,7 @@ const (
 	// RatePerNode is a node's share of the studio's operations per second.
 	RatePerNode = 250_000.0 / 96
 
-	maxNodeCount        = 1000
+	maxNodeCount        = 4096
 	minResourcesPerNode = 300
 	maxResourceCount    = 2_000_000_000
 	// minFailureNodeCount keeps the last node, which fails, from being a voter.
@@ -92,6 +95,11 @@ func (s *Spec) Normalize() (err error) {
 
 // GetHeavyNode returns the index of the heavy master. Nodes 0 and 1 are the main users of its groups.
 func (s *Spec) GetHeavyNode() int { return s.NodeCount - 1 }
+
+// HasLosses reports whether the scenario loses a rack or workers.
+func (s *Spec) HasLosses() bool {
+	return s.Scenario == RackLoss || s.Scenario == FleetLoss || s.Scenario == WorkerChurn
+}
 
 // HasPlacements reports whether the scenario chooses the masters of some groups.
 func (s *Spec) HasPlacements() bool { return s.Scenario == Footprint || s.Scenario == HeavyMaster }

@@ -70,10 +70,13 @@ type activityMix [activityLimit]float64
 
 // mixes gives each activity's share of the operations, in percent.
 var mixes = map[Scenario]activityMix{
-	Studio:    studioMix,
-	Overload:  studioMix,
-	JobLaunch: studioMix,
-	Stalls:    studioMix,
+	Studio:      studioMix,
+	Overload:    studioMix,
+	JobLaunch:   studioMix,
+	Stalls:      studioMix,
+	RackLoss:    studioMix,
+	FleetLoss:   studioMix,
+	WorkerChurn: studioMix,
 	HeavyMaster: {
 		ReadAsset: 27, Playback: 25, WriteFrame: 14, UpdateDirectory: 4, EditShot: 20, Overwrite: 3, Publish: 2,
 		TestUnused: 1, Bystander: 4,

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -93,34 +94,57 @@ func measureClock(reference *clockReference, clock history.Clock) (best history.
 	return best, nil
 }
 
-// followReferenceClock sets the process's clock to that of Options.ClockServer, so
-// that all machines start each phase together, and from then on records its drift.
-func (p *Process) followReferenceClock() (err error) {
-	if p.clockReference, err = openClockReference(p.options.ClockServer); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(p.ctx, clockStartTimeout)
+// waitForClockSample repeats measureClock until the reference answers, for at most clockStartTimeout.
+func waitForClockSample(ctx context.Context, reference *clockReference, clock history.Clock) (history.ClockSample, error) {
+	ctx, cancel := context.WithTimeout(ctx, clockStartTimeout)
 	defer cancel()
-	first, err := measureClock(p.clockReference, p.clock)
+	sample, err := measureClock(reference, clock)
 	for err != nil && Sleep(ctx, probeTimeout) == nil {
-		first, err = measureClock(p.clockReference, p.clock)
+		sample, err = measureClock(reference, clock)
 	}
 	if err != nil {
-		return fmt.Errorf("the clock server %s did not answer in %v: %w", p.options.ClockServer, clockStartTimeout, err)
+		err = fmt.Errorf("the clock server %s did not answer in %v: %w", reference.address, clockStartTimeout, err)
 	}
-	if p.clockSamples, err = history.OpenLog[history.ClockSample](p.pathPrefix + history.ClockSuffix); err != nil {
+	return sample, err
+}
+
+// ReadReferenceClock returns the wall clock, set once to that of the clock server unless server is empty.
+func ReadReferenceClock(ctx context.Context, server string) (history.Clock, error) {
+	clock := history.NewWallClock()
+	if server == "" {
+		return clock, nil
+	}
+	reference, err := openClockReference(server)
+	if err != nil {
+		return clock, err
+	}
+	sample, err := waitForClockSample(ctx, reference, clock)
+	return clock.Add(sample.GetOffset()), errors.Join(err, reference.Close())
+}
+
+// followReferenceClock sets the process's clock to that of Options.ClockServer, so
+// that all machines start each phase together, and from then on records its drift.
+func (n *nodeLoad) followReferenceClock() (err error) {
+	if n.clockReference, err = openClockReference(n.options.ClockServer); err != nil {
+		return err
+	}
+	first, err := waitForClockSample(n.ctx, n.clockReference, n.clock)
+	if err != nil {
+		return err
+	}
+	if n.clockSamples, err = history.OpenLog[history.ClockSample](n.pathPrefix + history.ClockSuffix); err != nil {
 		return err
 	}
 	offset := first.GetOffset()
-	p.clock = p.clock.Add(offset)
+	n.clock = n.clock.Add(offset)
 	first.Sent += offset
 	first.Received += offset
-	p.clockSamples.Append(first)
-	p.observers.Go(func() {
-		for Sleep(p.ctx, clockSampleInterval) == nil {
+	n.clockSamples.Append(first)
+	n.observers.Go(func() {
+		for Sleep(n.ctx, clockSampleInterval) == nil {
 			// A missing sample widens the uncertainty that the checker computes.
-			if sample, err := measureClock(p.clockReference, p.clock); err == nil {
-				p.clockSamples.Append(sample)
+			if sample, err := measureClock(n.clockReference, n.clock); err == nil {
+				n.clockSamples.Append(sample)
 			}
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -68,10 +69,11 @@ func (m *messageMix) chooseMessage(random *rand.Rand) (legCount uint8, isRelease
 	}
 }
 
-// EchoDaemon holds the arguments of one echo daemon.
+// EchoDaemon holds the arguments of the echo daemons.
 type EchoDaemon struct {
+	// Addresses holds the address of the echo daemon of each of Nodes.
+	Nodes     []uint32
 	Addresses []string
-	Index     int
 	KeyFile   string
 	// SocketDirectory receives the daemon's socket.
 	SocketDirectory string
@@ -82,14 +84,15 @@ type echoProcess struct {
 	connection *unixsocket.DirectConn
 }
 
-// startEchoProcess starts an echo daemon, waits until it has reached its peers, and connects to it.
-func startEchoProcess(ctx context.Context, daemon EchoDaemon) (*echoProcess, error) {
+// startEchoProcess starts the echo daemon of node, waits until it has reached its peers, and connects to it.
+func startEchoProcess(ctx context.Context, daemon EchoDaemon, node uint32) (*echoProcess, error) {
+	index := slices.Index(daemon.Nodes, node)
 	binary, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	socketPath := filepath.Join(daemon.SocketDirectory, fmt.Sprintf("echo-%d.sock", daemon.Index))
-	command := exec.Command(binary, "echo-serve", "--index", strconv.Itoa(daemon.Index), "--addresses",
+	socketPath := filepath.Join(daemon.SocketDirectory, fmt.Sprintf("echo-%d.sock", index))
+	command := exec.Command(binary, "echo-serve", "--index", strconv.Itoa(index), "--addresses",
 		strings.Join(daemon.Addresses, ","), "--socket", socketPath, "--key-file", daemon.KeyFile)
 	var log strings.Builder
 	command.Stderr, command.SysProcAttr = &log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -137,16 +140,16 @@ type echoClient struct {
 }
 
 // measureEcho replays the node's measured message rate and mix on the echo daemon, from start on.
-func (p *Process) measureEcho(ctx context.Context, start time.Duration) (err error) {
-	mix := &p.measuredMessages
-	if p.echo == nil || mix.getCount() == 0 {
+func (n *nodeLoad) measureEcho(ctx context.Context, start time.Duration) (err error) {
+	mix := &n.measuredMessages
+	if n.echo == nil || mix.getCount() == 0 {
 		return nil
 	}
-	client, connection := new(echoClient), p.echo.connection
-	if client.recorder, err = history.Create(p.pathPrefix+EchoSuffix, p.describeSession()); err != nil {
+	client, connection := new(echoClient), n.echo.connection
+	if client.recorder, err = history.Create(n.pathPrefix+EchoSuffix, n.describeSession()); err != nil {
 		return err
 	}
-	client.pacer, err = startPacer(p.clock, func(runActions func()) {
+	client.pacer, err = startPacer(n.clock, func(runActions func()) {
 		runActions()
 		output := client.output
 		client.output = output[:0]
@@ -166,11 +169,11 @@ func (p *Process) measureEcho(ctx context.Context, start time.Duration) (err err
 	}()
 
 	measurementStart := start + echoWarmup
-	end := measurementStart + p.options.EchoDuration
-	random := rand.New(rand.NewPCG(p.options.Seed, ^uint64(p.options.Index)))
-	nameLength := len(p.options.Names.AppendName(nil, p.population.GetShotFile(0)))
+	end := measurementStart + n.options.EchoDuration
+	random := rand.New(rand.NewPCG(n.options.Seed, ^uint64(n.index)))
+	nameLength := len(n.options.Names.AppendName(nil, n.population.GetShotFile(0)))
 	client.Lock()
-	client.scheduleSeries(max(start, p.clock.Now()), end, func(scheduled time.Duration) time.Duration {
+	client.scheduleSeries(max(start, n.clock.Now()), end, func(scheduled time.Duration) time.Duration {
 		var message echo.Message
 		if message.Legs, message.NoReply = mix.chooseMessage(random); !message.NoReply {
 			message.PaddingLength = nameLength
@@ -179,24 +182,24 @@ func (p *Process) measureEcho(ctx context.Context, start time.Duration) (err err
 		return time.Duration(random.ExpFloat64() * float64(mix.duration) / float64(mix.getCount()))
 	})
 	client.Unlock()
-	if err := p.recordEchoCPU(ctx, measurementStart, end); err != nil {
+	if err := n.recordEchoCPU(ctx, measurementStart, end); err != nil {
 		return err
 	}
-	for !client.isAnswered() && p.clock.Now() < end+echoDrainTimeout && err == nil {
+	for !client.isAnswered() && n.clock.Now() < end+echoDrainTimeout && err == nil {
 		err = Sleep(ctx, pollInterval)
 	}
 	return err
 }
 
-func (p *Process) recordEchoCPU(ctx context.Context, start, end time.Duration) error {
-	pid := p.echo.command.Process.Pid
-	err := p.sleepUntil(ctx, start)
-	startTime, startCPU := p.clock.Now(), readCPUTime(pid)
-	if err = errors.Join(err, p.sleepUntil(ctx, end)); err == nil {
-		sample := Sample{Time: p.clock.Now(), Mark: MarkEcho}
-		sample.Node, sample.EchoCores = p.client.Node(),
+func (n *nodeLoad) recordEchoCPU(ctx context.Context, start, end time.Duration) error {
+	pid := n.echo.command.Process.Pid
+	err := n.sleepUntil(ctx, start)
+	startTime, startCPU := n.clock.Now(), readCPUTime(pid)
+	if err = errors.Join(err, n.sleepUntil(ctx, end)); err == nil {
+		sample := Sample{Time: n.clock.Now(), Mark: MarkEcho}
+		sample.Node, sample.EchoCores = n.client.Node(),
 			float64(readCPUTime(pid)-startCPU)/float64(sample.Time-startTime)
-		p.samples.Append(sample)
+		n.samples.Append(sample)
 	}
 	return err
 }

@@ -46,16 +46,16 @@ func (d *driver) listDelayedFiles() map[workload.File]bool {
 }
 
 // recordLocations logs the locations of delayed requests, unless the daemon is too old to report them.
-func (p *Process) recordLocations(ctx context.Context) {
+func (n *nodeLoad) recordLocations(ctx context.Context) {
 	for Sleep(ctx, locationInterval) == nil {
-		for file := range p.driver.listDelayedFiles() {
-			target := loftlock.Resource{Name: string(p.options.Names.AppendName(nil, file))}
-			location, err := p.client.GetLocation(ctx, target)
+		for file := range n.driver.listDelayedFiles() {
+			target := loftlock.Resource{Name: string(n.options.Names.AppendName(nil, file))}
+			location, err := n.client.GetLocation(ctx, target)
 			if errors.Is(err, loftlock.ErrInvalid) {
 				return
 			}
 			if err == nil {
-				p.locations.Append(Location{p.clock.Now(), p.client.Node(), file, location})
+				n.locations.Append(Location{n.clock.Now(), n.client.Node(), file, location})
 			}
 		}
 	}

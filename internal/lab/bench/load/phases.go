@@ -86,9 +86,9 @@ func (d *driver) runTasks(ctx context.Context, depth int, tasks iter.Seq[workloa
 	return jobCount, err
 }
 
-func (p *Process) preloadLocks(ctx context.Context) error {
-	jobCount, err := p.driver.runTasks(ctx, preloadDepth, func(yield func(workload.Task) bool) {
-		for _, files := range p.population.Held {
+func (n *nodeLoad) preloadLocks(ctx context.Context) error {
+	jobCount, err := n.driver.runTasks(ctx, preloadDepth, func(yield func(workload.Task) bool) {
+		for _, files := range n.population.Held {
 			for offset := range workload.File(files.Count) {
 				if !yield(workload.Task{Activity: workload.Preload, File: files.First + offset, Modes: files.Modes}) {
 					return
@@ -99,17 +99,17 @@ func (p *Process) preloadLocks(ctx context.Context) error {
 	if err != nil || jobCount == 0 {
 		return err
 	}
-	p.driver.Lock()
-	defer p.driver.Unlock()
+	n.driver.Lock()
+	defer n.driver.Unlock()
 	return errors.Join(fmt.Errorf("%d requests for held locks got no grant in %v", jobCount, answerTimeout),
-		p.driver.lastError)
+		n.driver.lastError)
 }
 
 // auditLocks tries to take locks that other nodes hold. A grant is a violation
 // that the checker finds; without it, a dropped idle lock would go unnoticed.
-func (p *Process) auditLocks(ctx context.Context) error {
-	_, err := p.driver.runTasks(ctx, auditDepth, func(yield func(workload.Task) bool) {
-		for file := range p.population.ListAuditedFiles() {
+func (n *nodeLoad) auditLocks(ctx context.Context) error {
+	_, err := n.driver.runTasks(ctx, auditDepth, func(yield func(workload.Task) bool) {
+		for file := range n.population.ListAuditedFiles() {
 			modes := workload.SelectKind(resource.Kind(file%resource.KindCount), resource.EX)
 			if !yield(workload.Task{Activity: workload.Audit, File: file, Modes: modes, NextMode: resource.NoMode,
 				IsTry: true}) {
@@ -121,14 +121,14 @@ func (p *Process) auditLocks(ctx context.Context) error {
 }
 
 // forEachPlacedGroup calls apply concurrently with at least one resource of each group of placements.
-func (p *Process) forEachPlacedGroup(
+func (n *nodeLoad) forEachPlacedGroup(
 	ctx context.Context, placements []workload.Placement,
 	apply func(context.Context, loftlock.Resource, workload.Placement) error,
 ) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var group sync.WaitGroup
-	semaphore := make(chan struct{}, min(placementDepth, 1+clusterPlacementDepth/p.options.NodeCount))
+	semaphore := make(chan struct{}, min(placementDepth, 1+clusterPlacementDepth/n.options.NodeCount))
 	for _, placement := range placements {
 		semaphore <- struct{}{}
 		// Concurrent requests for one group would each wait for its move and then be repeated.
@@ -136,15 +136,15 @@ func (p *Process) forEachPlacedGroup(
 			for offset := 0; offset < placement.Count && ctx.Err() == nil; offset++ {
 				// The daemons may be of another version, so only the numbered names have known groups.
 				file := placement.First + workload.File(offset)
-				if offset > 0 && p.options.Names.ContinuesGroup(file, p.options.GroupDigits) {
+				if offset > 0 && n.options.Names.ContinuesGroup(file, n.options.GroupDigits) {
 					continue
 				}
-				target := loftlock.Resource{Name: string(p.options.Names.AppendName(nil, file))}
+				target := loftlock.Resource{Name: string(n.options.Names.AppendName(nil, file))}
 				if err := retryWhileUnavailable(ctx, func() error {
 					return apply(ctx, target, placement)
 				}); err != nil {
 					cancel(fmt.Errorf("place the group of %q on node %d: %w",
-						target.Name, p.nodeNumbers[placement.Node], err))
+						target.Name, n.nodeNumbers[placement.Node], err))
 				}
 			}
 			<-semaphore
@@ -163,59 +163,59 @@ func retryWhileUnavailable(ctx context.Context, call func() error) error {
 	}
 }
 
-func (p *Process) placeGroups(ctx context.Context) error {
-	return p.forEachPlacedGroup(ctx, p.population.Placements,
+func (n *nodeLoad) placeGroups(ctx context.Context) error {
+	return n.forEachPlacedGroup(ctx, n.population.Placements,
 		func(ctx context.Context, target loftlock.Resource, placement workload.Placement) error {
 			if placement.IsPinned {
-				return p.client.PinGroup(ctx, target, p.nodeNumbers[placement.Node])
+				return n.client.PinGroup(ctx, target, n.nodeNumbers[placement.Node])
 			}
-			return p.client.MoveGroup(ctx, target, p.nodeNumbers[placement.Node])
+			return n.client.MoveGroup(ctx, target, n.nodeNumbers[placement.Node])
 		})
 }
 
-func (p *Process) unpinHeavyMaster(ctx context.Context) error {
-	placements := slices.DeleteFunc(slices.Clone(p.population.Placements), func(placement workload.Placement) bool {
-		return placement.Node != p.options.GetHeavyNode()
+func (n *nodeLoad) unpinHeavyMaster(ctx context.Context) error {
+	placements := slices.DeleteFunc(slices.Clone(n.population.Placements), func(placement workload.Placement) bool {
+		return placement.Node != n.options.GetHeavyNode()
 	})
-	return p.forEachPlacedGroup(ctx, placements,
+	return n.forEachPlacedGroup(ctx, placements,
 		func(ctx context.Context, target loftlock.Resource, _ workload.Placement) error {
-			return p.client.UnpinGroup(ctx, target)
+			return n.client.UnpinGroup(ctx, target)
 		})
 }
 
 // runTraffic runs the traffic that starts at start, or what is left of it.
-func (p *Process) runTraffic(ctx context.Context, start time.Duration) error {
-	timeline := Timeline{p.options.Plan, start}
-	if err := writeLog(p.pathPrefix+TimelineSuffix, timeline); err != nil {
+func (n *nodeLoad) runTraffic(ctx context.Context, start time.Duration) error {
+	timeline := Timeline{n.options.Plan, start}
+	if err := writeLog(n.pathPrefix+TimelineSuffix, timeline); err != nil {
 		return err
 	}
-	d := p.driver
+	d := n.driver
 	d.Lock()
 	d.scheduleTraffic(&timeline)
 	d.Unlock()
 	// A process that replaces a killed one has no figures for the whole measurement.
-	isComplete := p.clock.Now() < timeline.GetTime(0)
-	if err := p.sleepUntil(ctx, timeline.GetTime(0)); err != nil {
+	isComplete := n.clock.Now() < timeline.GetTime(0)
+	if err := n.sleepUntil(ctx, timeline.GetTime(0)); err != nil {
 		return err
 	}
 	d.Lock()
-	d.messages = messageMix{duration: timeline.GetTime(1) - p.clock.Now()}
+	d.messages = messageMix{duration: timeline.GetTime(1) - n.clock.Now()}
 	d.Unlock()
 	if isComplete {
-		p.recordSample(ctx, MarkStart)
+		n.recordSample(ctx, MarkStart)
 	}
-	if p.options.UnpinsHeavyMaster {
-		if err := p.unpinHeavyMaster(ctx); err != nil {
+	if n.options.UnpinsHeavyMaster {
+		if err := n.unpinHeavyMaster(ctx); err != nil {
 			return err
 		}
 	}
-	if err := p.sleepUntil(ctx, timeline.GetTime(1)); err != nil {
+	if err := n.sleepUntil(ctx, timeline.GetTime(1)); err != nil {
 		return err
 	}
 	d.Lock()
-	p.measuredMessages = d.messages
+	n.measuredMessages = d.messages
 	d.Unlock()
-	p.recordSample(ctx, MarkEnd)
+	n.recordSample(ctx, MarkEnd)
 	_, err := d.waitUntilIdle(ctx)
 	return err
 }
@@ -283,6 +283,6 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 	return context.Cause(ctx)
 }
 
-func (p *Process) sleepUntil(ctx context.Context, deadline time.Duration) error {
-	return Sleep(ctx, deadline-p.clock.Now())
+func (n *nodeLoad) sleepUntil(ctx context.Context, deadline time.Duration) error {
+	return Sleep(ctx, deadline-n.clock.Now())
 }

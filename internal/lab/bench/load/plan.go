@@ -1,4 +1,4 @@
-// Package load is the benchmark's load process. It runs one node's part of a
+// Package load is the benchmark's load process. It runs some nodes' parts of a
 // workload through the public client, and writes what happened to a directory.
 // It computes no statistics, so nothing is lost when a fence kills it.
 package load
@@ -29,6 +29,9 @@ type Plan struct {
 	Duration time.Duration `json:"duration_ns"`
 	// EchoDuration is the time for which the echo floor is measured.
 	EchoDuration time.Duration `json:"echo_duration_ns"`
+	// WorkerCount and RackCount are those of localcluster.Topology.
+	WorkerCount int `json:"workers,omitempty"`
+	RackCount   int `json:"racks,omitempty"`
 	// Depth is each node's number of concurrent tasks if Rate is zero.
 	Depth int `json:"pipeline_depth"`
 	// AllowsDelegation adds the AllowDelegation option to every lock request.
@@ -60,6 +63,15 @@ const (
 // GetOverloadSurvivorCount returns the number of nodes, the lowest, that survive the overload scenario.
 func (p *Plan) GetOverloadSurvivorCount() int { return p.NodeCount/2 + 1 }
 
+// IsWorker reports whether the node with index is meant to be a worker. Daemons without roles make it a server.
+func (p *Plan) IsWorker(index int) bool { return index >= p.NodeCount-p.WorkerCount }
+
+// GetSampleInterval returns the time between two samples of a node, which bounds the samples of a large cluster.
+func (p *Plan) GetSampleInterval() time.Duration {
+	const minInterval, nodesPerStep = 500 * time.Millisecond, 256
+	return minInterval * time.Duration(1+(p.NodeCount-1)/nodesPerStep)
+}
+
 // Timeline places a Plan on the history's clock.
 type Timeline struct {
 	Plan
@@ -71,13 +83,20 @@ func (t *Timeline) GetTime(fraction float64) time.Duration {
 	return t.TrafficStart + t.Warmup + time.Duration(fraction*float64(t.Duration))
 }
 
-// Options configures one load process.
-type Options struct {
-	Plan
+// Assignment names one node that a load process drives.
+type Assignment struct {
 	// Index selects the node's part of the workload. If it is negative, it is
 	// the position of the connected node among the members.
 	Index      int
 	SocketPath string
+}
+
+// Options configures one load process.
+type Options struct {
+	Plan
+	Nodes []Assignment
+	// Schedule, if set, replaces the commands of a parent.
+	Schedule *Schedule
 	// Directory receives the files.
 	Directory string
 	// ClockServer, if set, is the UDP address of ServeClock.
@@ -124,7 +143,7 @@ type Sample struct {
 	Time time.Duration `json:"time_ns"`
 	Mark Mark          `json:"mark,omitempty"`
 	loftlock.NodeStatus
-	// LoadCPUSeconds is the load process's own CPU time.
+	// LoadCPUSeconds is the node's equal share of the load process's own CPU time.
 	LoadCPUSeconds float64 `json:"load_cpu_seconds"`
 	// EchoCores is the echo daemon's CPU time per second.
 	EchoCores float64 `json:"echo_cores,omitempty"`
