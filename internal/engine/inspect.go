@@ -5,6 +5,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 )
 
@@ -22,6 +23,9 @@ func (e *Engine) FindRequestOfLock(lockID uint32) (id SessionID, requestID uint3
 func (e *Engine) CheckAccounting() error {
 	return errors.Join(e.requester.CheckAccounting(), e.master.CheckAccounting(), e.directory.CheckAccounting())
 }
+
+// GetWatermarks returns the node's memory thresholds.
+func (e *Engine) GetWatermarks() placement.Watermarks { return e.node.Memory.Watermarks }
 
 // CountWork returns the number of record accesses so far.
 func (e *Engine) CountWork() int { return e.node.Cells.CountWork() }

@@ -14,8 +14,10 @@ import (
 
 // RunWithDemotion is Run with demotions and promotions.
 func RunWithDemotion(seed uint64, trace io.Writer) (Result, error) {
-	return simulate(seed, trace, func(s *simulation) { s.runWithDemotion(s.changeDemotion) })
+	return simulate(seed, trace, (*simulation).runWithDemotions)
 }
+
+func (s *simulation) runWithDemotions() { s.runWithDemotion(s.changeDemotion) }
 
 // runWithDemotion calls injectFault at random steps.
 func (s *simulation) runWithDemotion(injectFault func()) {
@@ -51,10 +53,10 @@ func isDemoted(candidate *node) bool { return candidate.member.IsDemoted() }
 
 // changeDemotion mostly promotes a demoted node before it demotes another.
 func (s *simulation) changeDemotion() {
-	demoted := pick(s.random, s.nodes, isDemoted)
-	serving := slices.DeleteFunc(slices.Clone(s.nodes), isDemoted)
+	demoted := pick(s.random, s.listServers(), isDemoted)
+	serving := s.listServersInService()
 	switch {
-	case demoted != nil && demoted.hasExited:
+	case s.workers.keepsServers, demoted != nil && demoted.hasExited:
 	case demoted != nil && s.random.IntN(5) != 0:
 		s.promote(demoted)
 	case len(serving) >= 2:
@@ -79,23 +81,26 @@ func (s *simulation) stallSomeLinks(target *node, percent int, until time.Durati
 }
 
 func (s *simulation) demote(target *node) {
+	if !s.mayChange(target) {
+		return
+	}
 	s.tracef("node %d is demoted", target.member.ID)
 	target.engine.SetServiceLease(0)
-	target.member.DemotedEpoch = uint32(len(s.views) + 1)
+	target.member.DemotedEpoch = s.getNextVersion(target)
 	s.commitHandover(func(shard view.Shard) bool { return shard.Owner == target.member.ID })
 }
 
 func (s *simulation) promote(target *node) {
 	s.tracef("node %d is promoted", target.member.ID)
-	target.member.PromotedEpoch = uint32(len(s.views) + 1)
-	s.commitHandover(func(shard view.Shard) bool { return shard.Epoch == target.member.DemotedEpoch })
+	target.member.PromotedEpoch = s.getNextVersion(target)
+	s.commitHandover(func(shard view.Shard) bool { return !isWorker(target) && shard.Epoch == target.member.DemotedEpoch })
 }
 
 // commitHandover commits a view that assigns only the matching shards anew. In a script they go to the first node in service.
 func (s *simulation) commitHandover(matches func(view.Shard) bool) {
 	s.appendView(func(next *view.View) {
 		next.Shards = slices.Clone(next.Shards)
-		owners := slices.DeleteFunc(slices.Clone(s.nodes), isDemoted)
+		owners := s.listServersInService()
 		if s.isScripted {
 			owners = owners[:1]
 		}
@@ -109,7 +114,7 @@ func (s *simulation) commitHandover(matches func(view.Shard) bool) {
 
 // renewServiceLease withholds some leases, as an election does.
 func (s *simulation) renewServiceLease(target *node, now time.Duration) {
-	if !isDemoted(target) && target.view.Epoch >= target.member.PromotedEpoch && (s.isScripted || s.random.IntN(8) != 0) {
+	if !isDemoted(target) && getAppliedVersion(target) >= target.member.PromotedEpoch && (s.isScripted || s.random.IntN(8) != 0) {
 		target.engine.SetServiceLease(now + 1)
 	}
 }

@@ -7,7 +7,7 @@ const renewalInterval = failureTimeout / 6
 
 // sumLoad returns the coordinator's summary. getReport returns false for a node that has not reported.
 func (s *simulation) sumLoad(getReport func(*node) (view.LoadReport, bool)) (load view.ClusterLoad) {
-	for _, member := range s.nodes {
+	for _, member := range s.listServers() {
 		if report, ok := getReport(member); ok {
 			load.MemberCount++
 			if !member.member.Draining {

@@ -202,7 +202,7 @@ func (s *resourceState) mayHaveUnknownWriter(home *node, isFenced bool, kind res
 }
 
 func (s *simulation) isRecovering(member *node) bool {
-	return int(member.view.Epoch) != len(s.views) || member.engine.GetLoadReport().RecoveringCount != 0
+	return member.view != s.getLastView() || member.engine.GetLoadReport().RecoveringCount != 0
 }
 
 // removeClient ends the locks and requests of a client that failed.

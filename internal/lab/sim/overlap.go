@@ -12,28 +12,30 @@ import (
 // RunWithOverlappingFaults has what the restarts of RunWithRestarts lack: clients that replay late, restarts during a
 // takeover or another replay, views with several changes, narrow claims, occasional value blocks and long queues.
 func RunWithOverlappingFaults(seed uint64, trace io.Writer) (Result, error) {
+	return simulate(seed, trace, (*simulation).runWithOverlappingFaults)
+}
+
+func (s *simulation) runWithOverlappingFaults() {
 	const cycleCount = 6
-	return simulate(seed, trace, func(s *simulation) {
-		s.drawOverlapScenario()
-		s.join(s.scenario.nodeCount)
-		phaseStepCount := drawElement(s.random, 80, 200, 400)
-		for range cycleCount {
-			s.takeOverlapSteps(2 * phaseStepCount)
-			queuer := s.startLongQueue()
-			for range 1 + s.random.IntN(3) {
-				s.injectOverlappingFault()
-				s.takeOverlapSteps(phaseStepCount)
-			}
-			s.promoteAll()
-			s.takeOverlapSteps(phaseStepCount / 4)
-			s.endFaults()
-			s.join(s.scenario.nodeCount - len(s.nodes))
+	s.drawOverlapScenario()
+	s.join(s.scenario.nodeCount)
+	phaseStepCount := drawElement(s.random, 80, 200, 400)
+	for range cycleCount {
+		s.takeOverlapSteps(2 * phaseStepCount)
+		queuer := s.startLongQueue()
+		for range 1 + s.random.IntN(3) {
+			s.injectOverlappingFault()
 			s.takeOverlapSteps(phaseStepCount)
-			s.endLongQueue(queuer)
-			s.releaseBetweenCycles()
 		}
-		s.checkLiveness()
-	})
+		s.promoteAll()
+		s.takeOverlapSteps(phaseStepCount / 4)
+		s.endFaults()
+		s.join(s.scenario.nodeCount - len(s.listServers()))
+		s.takeOverlapSteps(phaseStepCount)
+		s.endLongQueue(queuer)
+		s.releaseBetweenCycles()
+	}
+	s.checkLiveness()
 }
 
 func (s *simulation) drawOverlapScenario() {
@@ -75,7 +77,7 @@ func (s *simulation) takeOverlapSteps(maxStepCount int) {
 // injectOverlappingFault prefers a master, which may be demoted already.
 func (s *simulation) injectOverlappingFault() {
 	target := pick(s.random, s.nodes, func(n *node) bool { return s.canExit(n) && isMaster(n) })
-	servingCount := len(slices.DeleteFunc(slices.Clone(s.nodes), isDemoted))
+	servingCount := len(s.listServersInService())
 	switch draw := s.random.IntN(4); {
 	case target == nil || draw == 0:
 		s.advanceRestart()
@@ -95,10 +97,10 @@ func (s *simulation) promoteWithNextView() *node {
 	if !s.scenario.combinesViewChanges || s.random.IntN(4) != 0 {
 		return nil
 	}
-	promoted := pick(s.random, s.nodes, func(n *node) bool { return isDemoted(n) && !n.hasExited })
+	promoted := pick(s.random, s.listServers(), func(n *node) bool { return isDemoted(n) && !n.hasExited })
 	if promoted != nil {
 		s.tracef("node %d is promoted", promoted.member.ID)
-		promoted.member.PromotedEpoch = uint32(len(s.views) + 1)
+		promoted.member.PromotedEpoch = s.getNextVersion(promoted)
 	}
 	return promoted
 }
@@ -106,7 +108,7 @@ func (s *simulation) promoteWithNextView() *node {
 // appendCombinedView is appendView for a view that may also promote a node, fence one and move other shards.
 func (s *simulation) appendCombinedView(assignShards func(next *view.View)) {
 	promoted := s.promoteWithNextView()
-	movesShards := s.scenario.combinesViewChanges && s.random.IntN(2) == 0
+	movesShards := s.scenario.combinesViewChanges && !s.workers.keepsServers && s.random.IntN(2) == 0
 	if movesShards {
 		canFence := func(n *node) bool { return n.isFencePending && !n.hasExited && n.predecessor == nil }
 		if fenced := pick(s.random, s.nodes, canFence); fenced != nil {

@@ -11,20 +11,24 @@ import (
 // RunWithValues reads and writes value blocks while their groups and shards move and no daemon ends, so that none may be lost.
 // A value block seldom outlives its writer in the other runs. Here the first client of each node keeps NL locks.
 func RunWithValues(seed uint64, trace io.Writer) (Result, error) {
-	return simulate(seed, trace, func(s *simulation) { s.runWithValues(s.changeDemotion) })
+	return simulate(seed, trace, (*simulation).runWithValuesAndDemotions)
 }
+
+func (s *simulation) runWithValuesAndDemotions() { s.runWithValues(s.changeDemotion) }
 
 // RunWithValuesAndRestarts is RunWithValues with restarts, which may lose only the value blocks that model.recordExit names.
 func RunWithValuesAndRestarts(seed uint64, trace io.Writer) (Result, error) {
-	return simulate(seed, trace, func(s *simulation) {
-		s.hasRestarts = true
-		s.runWithValues(func() {
-			if slices.ContainsFunc(s.nodes, awaitsSuccessor) || s.random.IntN(4) == 0 {
-				s.advanceRestart()
-			} else if s.random.IntN(4) == 0 {
-				s.changeDemotion()
-			}
-		})
+	return simulate(seed, trace, (*simulation).runWithValuesAndRestarts)
+}
+
+func (s *simulation) runWithValuesAndRestarts() {
+	s.hasRestarts = true
+	s.runWithValues(func() {
+		if slices.ContainsFunc(s.nodes, awaitsSuccessor) || s.random.IntN(4) == 0 {
+			s.advanceRestart()
+		} else if s.random.IntN(4) == 0 {
+			s.changeDemotion()
+		}
 	})
 }
 
