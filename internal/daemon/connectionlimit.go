@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 )
@@ -50,7 +51,9 @@ func (d *Daemon) checkConnectionCount(newest *client) error {
 	count, capBytes := len(d.clients)+reservations.totalCount, d.capBytes.Load()
 	memberCount := len(d.config.Seeds)
 	if d.view != nil {
-		memberCount = len(d.view.Members)
+		if memberCount = len(d.view.Members); d.config.Role == view.RoleServer {
+			memberCount += d.view.Workers.Len()
+		}
 	}
 	switch maxDescriptorCount := getMaxClientDescriptorCount(memberCount); {
 	case count > d.config.Socket.MaxConnections:

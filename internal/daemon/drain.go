@@ -276,7 +276,7 @@ func (d *Daemon) discountStalls() {
 
 // arePeersConnected is false beside a daemon that has exited. That one may be started only after this one's exit,
 // so a handover must not wait for it.
-func (d *Daemon) arePeersConnected() bool { return d.mesh.CountLinks() >= len(d.listNodes())-1 }
+func (d *Daemon) arePeersConnected() bool { return d.mesh.IsComplete() }
 
 // listHolders returns the process IDs of the clients that hold locks.
 func (d *Daemon) listHolders() (pids []int32) {

@@ -130,15 +130,14 @@ func (d *Daemon) applyViewToReplay() {
 	if state.phase == replayFinished || state.phase == replayAwaitingPeers || state.phase == replayAwaitingUnfencing {
 		return
 	}
-	self := d.view.FindNode(d.config.Node).ID
-	index := slices.IndexFunc(d.view.Members, func(member view.Member) bool { return member.Successor == self })
+	predecessor := d.view.FindPredecessor(d.view.FindNode(d.config.Node).ID)
 	switch {
-	case index < 0 && state.phase == replayUndecided:
+	case predecessor == nil && state.phase == replayUndecided:
 		d.finishReplay()
-	case index < 0:
+	case predecessor == nil:
 		d.confirmReplay()
 	case state.phase == replayUndecided:
-		state.phase, state.predecessor, state.startTime = replayAwaitingClients, d.view.Members[index].Incarnation, d.now
+		state.phase, state.predecessor, state.startTime = replayAwaitingClients, predecessor.Incarnation, d.now
 		state.sessions = slices.DeleteFunc(state.sessions, func(session *inheritedSession) bool {
 			// A record without an incarnation may be the predecessor's.
 			isObsolete := session.Incarnation != state.predecessor && session.Incarnation != 0
@@ -402,7 +401,11 @@ func (d *Daemon) hasJoinTimedOut(stopTime time.Duration) bool {
 	return d.replay.phase == replayUndecided && d.now-stopTime >= d.config.FailureTimeout
 }
 
-// listNodes returns the members of the view without those that a successor has replaced.
+// listNodes returns the servers and then the workers, without those that a successor has replaced.
 func (d *Daemon) listNodes() []view.Member {
-	return slices.DeleteFunc(slices.Clone(d.view.Members), func(member view.Member) bool { return member.Successor != 0 })
+	members := slices.Clone(d.view.Members)
+	for worker := range d.view.Workers.All() {
+		members = append(members, *worker)
+	}
+	return slices.DeleteFunc(members, func(member view.Member) bool { return member.Successor != 0 })
 }

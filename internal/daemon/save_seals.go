@@ -29,9 +29,7 @@ type sealSaveState struct {
 func (d *Daemon) restoreSeals(self view.MemberID) {
 	d.sealSave.incarnation = d.view.FindMember(self).Incarnation
 	saved := d.registry.TakeSavedSeals()
-	if slices.ContainsFunc(d.view.Members, func(member view.Member) bool {
-		return member.Successor == self && member.Incarnation == saved.Incarnation
-	}) {
+	if predecessor := d.view.FindPredecessor(self); predecessor != nil && predecessor.Incarnation == saved.Incarnation {
 		d.engine.RestoreSeals(saved.Filters, saved.ReplayedMembers)
 	}
 }

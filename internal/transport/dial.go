@@ -69,8 +69,10 @@ func (m *Mesh) scheduleDial(peer *peer, delay time.Duration) {
 			return
 		}
 		m.stopRedialTimer(peer)
-		if m.isEager || m.endpoint.HasOutput(peer.member.ID) {
+		if !m.isOnDemand(peer) || m.endpoint.HasOutput(peer.member.ID) {
 			m.startDial(peer)
+		} else if peer.dial == nil && !peer.isReady {
+			m.removePeer(peer)
 		}
 	})
 	peer.redialTimer = timer
@@ -103,13 +105,14 @@ func (m *Mesh) startDial(peer *peer) {
 	message := hello{
 		SenderID: current.self, SenderIncarnation: current.view.FindMember(current.self).Incarnation,
 		ReceiverID: peer.member.ID, ReceiverIncarnation: peer.member.Incarnation,
-		Epoch: current.view.Epoch,
+		Epoch: current.view.Epoch, WorkerVersion: current.view.Workers.Version(),
 	}
 	queue, timeout := m.firstDials, firstConnectTimeout
 	if peer.hasFailed {
 		timeout = connectTimeout
 	}
-	if peer.failureCount > 1 { // The first failure may be the end of a working connection.
+	// The first failure may be the end of a working connection. But workers fall silent by the thousand.
+	if peer.failureCount > 1 || peer.member.IsWorker() && current.view.FindMember(peer.member.ID).IsDemoted() {
 		queue = m.repeatedDials
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -177,13 +180,14 @@ func (m *Mesh) finishDial(peer *peer, finished *dial, detached *detachedConn, er
 	if peer.link != nil {
 		return
 	}
-	if errors.Is(err, syscall.ECONNREFUSED) && m.options.ReportRefused != nil {
+	// The coordinator notices a worker's exit on its own connection, and needs no report from each server.
+	if errors.Is(err, syscall.ECONNREFUSED) && m.options.ReportRefused != nil && !peer.member.IsWorker() {
 		m.options.ReportRefused(peer.member)
 	}
 	if finished.isDecided.Load() {
 		peer.noteConnectionError(err)
 	}
-	if peer.failureCount == failureLogCount {
+	if peer.failureCount == failureLogCount && !peer.member.IsWorker() {
 		m.options.Logger.Warn("cannot connect to a member", "peer", peer.member.Node, "address", peer.member.Address,
 			"error", err)
 	}

@@ -18,7 +18,7 @@ const futureViewTimeout = 2 * time.Second
 type hello struct {
 	SenderID, ReceiverID                   view.MemberID
 	SenderIncarnation, ReceiverIncarnation uint64
-	Epoch                                  uint32
+	Epoch, WorkerVersion                   uint32
 }
 
 func encodeHello(message hello) []byte {
@@ -83,7 +83,9 @@ func (m *Mesh) waitForView(ctx context.Context, message hello) {
 	defer cancel()
 	for ctx.Err() == nil {
 		current := m.published.Load()
-		if current.matchesHello(message) || current.view != nil && current.view.Epoch >= message.Epoch {
+		isCurrent := current.view != nil && current.view.Epoch >= message.Epoch &&
+			current.view.Workers.Version() >= message.WorkerVersion
+		if isCurrent || current.matchesHello(message) {
 			return
 		}
 		select {

@@ -37,6 +37,9 @@ type link struct {
 	records       *recordCounter
 	keyUsageBytes int64
 	startTime     time.Time
+	// isUsed is set if the link has carried data since idleTimer was started.
+	isUsed    bool
+	idleTimer *time.Timer
 }
 
 func (m *Mesh) newLink(detached *detachedConn) (*link, error) {
@@ -50,7 +53,7 @@ func (m *Mesh) newLink(detached *detachedConn) (*link, error) {
 
 // HandleInput implements eventloop.Handler.
 func (l *link) HandleInput(data []byte) (consumedLength int) {
-	l.input = data
+	l.input, l.isUsed = data, l.isUsed || len(data) > 0
 	var err error
 	for err == nil && (len(l.input) > 0 || l.records.completeCount > 0) {
 		var length int
@@ -87,7 +90,24 @@ func (l *link) HandleClose(err error) {
 	l.mesh.scheduleRedial(l.peer)
 }
 
+// scheduleIdleCheck closes a link on demand once it has carried nothing for a whole timeout. The other side sees
+// a broken connection, and redials only if it has output. Each link has its own timer, so that they close one by one.
+func (l *link) scheduleIdleCheck() {
+	m := l.mesh
+	l.isUsed = false
+	l.idleTimer = m.options.Loop.PostAfter(m.idleTimeout, func() {
+		switch {
+		case l.peer.link != l:
+		case l.isUsed || !m.isOnDemand(l.peer) || l.peer.dial != nil || m.endpoint.HasOutput(l.peer.member.ID):
+			l.scheduleIdleCheck()
+		default:
+			m.removePeer(l.peer)
+		}
+	})
+}
+
 func (l *link) sendRecord(content []byte) {
+	l.isUsed = true
 	l.keyUsageBytes += int64(len(content)) + recordUsageBytes
 	_, _ = l.plaintext.Write(content) // It fails only after a read has failed, which closes the link.
 }

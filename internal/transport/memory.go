@@ -41,10 +41,10 @@ func (t *Transport) SetHandshakeLimit(limitBytes int64) {
 func (t *Transport) GetHandshakeBytes() int64 { return t.inboundBytes.Load() }
 
 // GetMemoryBytes returns the memory of the node's authenticated connections, including
-// those of other channels, and of its dials. It is zero in a cluster that connects
-// eagerly, where they are part of an idle daemon.
+// those of other channels, and of its dials. It is zero up to maxEagerMemberCount
+// members, where they are part of an idle daemon.
 func (m *Mesh) GetMemoryBytes() int64 {
-	if m.isEager {
+	if !m.isLarge {
 		return 0
 	}
 	return int64(m.linkCount)*linkBytes + m.options.Transport.usedBytes.Load()

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxEagerMemberCount is the largest cluster whose members all connect to
-	// each other. In a larger one a member dials when it has something to send.
+	// maxEagerMemberCount is the largest number of servers that all connect to each other. More servers, and
+	// workers in any cluster, are connected on demand: a member dials when it has something to send.
 	maxEagerMemberCount = 256
 	// eagerDialSpacing spreads the handshakes of a new view over time.
 	eagerDialSpacing = 4 * time.Millisecond
@@ -23,6 +23,9 @@ const (
 	// firstConnectionTime bounds IsConnecting to three dials that time out. It delays
 	// the removal of a member with broken links, which must end well within 30 s.
 	firstConnectionTime = firstConnectTimeout + 2*connectTimeout
+	// A connection on demand is closed after one to two times defaultIdleTimeout without data. Opening
+	// the next costs a request three round trips, so the timeout outlasts the pauses within a job.
+	defaultIdleTimeout = time.Minute
 )
 
 // Endpoint is the user of the lock channel. It retransmits by itself, so a
@@ -45,19 +48,22 @@ type MeshOptions struct {
 	Transport *Transport
 	Loop      *eventloop.Loop
 	Logger    *slog.Logger
-	// ReportRefused, if set, is called in the loop when nothing listens at member's address.
+	// ReportRefused, if set, is called in the loop when nothing listens at the address of member, a server.
 	ReportRefused func(member view.Member)
 }
 
-// Mesh keeps one lock connection to each other member. Dialing and handshakes
+// Mesh keeps at most one lock connection to each other member. Dialing and handshakes
 // run in goroutines; all methods but HandleConnection belong to the loop.
 type Mesh struct {
 	options   MeshOptions
 	endpoint  Endpoint
 	published atomic.Pointer[publishedView]
+	// peers holds the members that are connected eagerly, and those with a connection or with output.
 	peers     map[view.MemberID]*peer
 	linkCount int
-	isEager   bool
+	// isEager is set on a server that connects to all other servers, and isLarge above maxEagerMemberCount members.
+	isEager, isLarge bool
+	idleTimeout      time.Duration
 
 	dials sync.WaitGroup
 	// Dials that have failed before have their own queue, so that they delay no others.
@@ -94,7 +100,7 @@ type peer struct {
 func NewMesh(options MeshOptions) *Mesh {
 	compute := options.Transport.lockAndAdminHandshakes.compute
 	mesh := &Mesh{
-		options: options, peers: make(map[view.MemberID]*peer), isEager: true,
+		options: options, peers: make(map[view.MemberID]*peer), idleTimeout: defaultIdleTimeout,
 		firstDials: newDialQueue(compute), repeatedDials: newDialQueue(compute),
 	}
 	mesh.published.Store(&publishedView{replaced: make(chan struct{})})
@@ -111,13 +117,33 @@ func (m *Mesh) Start(endpoint Endpoint, self view.MemberID, first *view.View) {
 func (m *Mesh) ApplyView(next *view.View) { m.applyView(next, m.published.Load().self) }
 
 func (m *Mesh) applyView(next *view.View, self view.MemberID) {
+	previous := m.published.Load().view
 	m.publishView(next, self)
-	m.isEager = len(next.Members) <= maxEagerMemberCount
-	for id, peer := range m.peers {
-		if member := next.FindMember(id); member == nil || member.Incarnation != peer.member.Incarnation || member.Successor != 0 {
-			m.removePeer(peer)
+	m.isLarge = len(next.Members)+next.Workers.Len() > maxEagerMemberCount
+	if previous != nil && previous.Epoch == next.Epoch {
+		for before := range next.Workers.ListChanges(previous.Workers) {
+			if before != nil && m.peers[before.ID] != nil {
+				m.updatePeer(m.peers[before.ID], next)
+			}
 		}
+		return
 	}
+	for _, peer := range m.peers {
+		m.updatePeer(peer, next)
+	}
+	if m.isEager = len(next.Members) <= maxEagerMemberCount && next.Workers.Find(self) == nil; m.isEager {
+		m.connectServers(next, self)
+	}
+}
+
+// updatePeer removes peer if next lacks its incarnation or has a successor.
+func (m *Mesh) updatePeer(peer *peer, next *view.View) {
+	if member := next.FindMember(peer.member.ID); member == nil || member.Incarnation != peer.member.Incarnation || member.Successor != 0 {
+		m.removePeer(peer)
+	}
+}
+
+func (m *Mesh) connectServers(next *view.View, self view.MemberID) {
 	var delay time.Duration
 	if slices.ContainsFunc(next.Members, func(member view.Member) bool { return member.Node > maxEagerMemberCount }) {
 		delay = formationDelay
@@ -126,17 +152,28 @@ func (m *Mesh) applyView(next *view.View, self view.MemberID) {
 		if member.ID == self || member.Successor != 0 || m.peers[member.ID] != nil {
 			continue
 		}
-		added := &peer{member: member}
-		m.peers[member.ID] = added
-		if m.isEager {
-			m.options.Transport.prefetchHost(member.Address)
-		}
-		if m.isEager && self > member.ID {
+		added := m.getPeer(member.ID)
+		m.options.Transport.prefetchHost(member.Address)
+		if self > member.ID {
 			m.scheduleDial(added, delay)
 			delay += eagerDialSpacing
 		}
 	}
 }
+
+// getPeer returns the state of member id, which it creates if necessary. It returns nil unless that member may run.
+func (m *Mesh) getPeer(id view.MemberID) *peer {
+	found := m.peers[id]
+	if current := m.published.Load().view; found == nil && current != nil {
+		if member := current.FindMember(id); member != nil && member.Successor == 0 {
+			found = &peer{member: *member}
+			m.peers[id] = found
+		}
+	}
+	return found
+}
+
+func (m *Mesh) isOnDemand(peer *peer) bool { return !m.isEager || peer.member.IsWorker() }
 
 func (m *Mesh) publishView(next *view.View, self view.MemberID) {
 	close(m.published.Swap(&publishedView{view: next, self: self, replaced: make(chan struct{})}).replaced)
@@ -154,22 +191,29 @@ func (m *Mesh) Close() {
 // CountLinks returns the number of established connections.
 func (m *Mesh) CountLinks() int { return m.linkCount }
 
-// IsComplete reports whether every connection that does not wait for demand is established.
-func (m *Mesh) IsComplete() bool { return m.linkCount == len(m.peers) || !m.isEager }
+// IsComplete reports whether every server is connected, apart from those that wait for demand and have not failed.
+func (m *Mesh) IsComplete() bool {
+	for _, peer := range m.peers {
+		if peer.link == nil && !peer.member.IsWorker() && (m.isEager || peer.failureCount > 1) {
+			return false
+		}
+	}
+	return true
+}
 
 // IsConnecting reports whether the first connection on demand to member id is
 // still being opened. Its silence is then no sign of a partition: either side
 // may have a thousand other handshakes to do.
 func (m *Mesh) IsConnecting(id view.MemberID) bool {
 	peer := m.peers[id]
-	return !m.isEager && peer != nil && !peer.hasConnected && time.Now().Before(peer.connectingDeadline)
+	return peer != nil && m.isOnDemand(peer) && !peer.hasConnected && time.Now().Before(peer.connectingDeadline)
 }
 
 // SendOutput passes the endpoint's new output to the connections. Call it once
 // per iteration, before Loop.Flush.
 func (m *Mesh) SendOutput() {
 	for _, id := range m.endpoint.TakeReadyPeers() {
-		if peer := m.peers[id]; peer != nil {
+		if peer := m.getPeer(id); peer != nil {
 			m.markReady(peer)
 		}
 	}
@@ -205,6 +249,7 @@ func (m *Mesh) removePeer(peer *peer) {
 func (m *Mesh) closeLink(peer *peer) {
 	if peer.link != nil {
 		peer.link.connection.Close()
+		peer.link.idleTimer.Stop()
 		peer.link = nil
 		m.linkCount--
 	}
@@ -218,8 +263,12 @@ func (m *Mesh) acceptConnection(detached *detachedConn, message hello) {
 		m.options.Logger.Warn("cannot accept a lock connection", "error", err)
 		return
 	}
-	peer, answer := m.peers[message.SenderID], answerAccepted
-	if !m.published.Load().matchesHello(message) {
+	var peer *peer
+	if m.published.Load().matchesHello(message) {
+		peer = m.getPeer(message.SenderID)
+	}
+	answer := answerAccepted
+	if peer == nil {
 		answer = answerNotMember
 	} else if peer.withdrawDial(); peer.dial != nil && message.ReceiverID < message.SenderID {
 		answer = answerDialing
@@ -238,6 +287,7 @@ func (m *Mesh) installLink(peer *peer, installed *link) {
 	installed.peer, peer.link = peer, installed
 	m.linkCount++
 	peer.hasConnected = true
+	installed.scheduleIdleCheck()
 	m.endpoint.ResetConnection(peer.member.ID)
 	m.markReady(peer)
 	installed.HandleInput(nil) // crypto/tls may have read past the hello or its answer.

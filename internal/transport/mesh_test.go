@@ -236,3 +236,68 @@ func TestModifiedRecordReplacesTheLink(t *testing.T) {
 		return pair.higher.resetCount > 1
 	})
 }
+
+// makeWorker turns the higher node into a worker, in version 1 of the worker table.
+func (p *testPair) makeWorker() {
+	p.higher.member.Role = view.RoleWorker
+	workers := view.WorkerTable{}.Apply(view.WorkerDelta{Version: 1, Updated: []view.Member{p.higher.member}})
+	p.view = &view.View{Epoch: p.view.Epoch, Members: p.view.Members[:1], Workers: workers}
+}
+
+func (p *testPair) countPeers() int { return len(p.lower.mesh.peers) + len(p.higher.mesh.peers) }
+
+func TestWorkerIsConnectedOnDemandAndDisconnectedWhenIdle(t *testing.T) {
+	pair := newTestPair(t)
+	pair.makeWorker()
+	pair.lower.mesh.idleTimeout = 10 * time.Millisecond
+	pair.startNodes(pair.lower, pair.higher)
+	for _, sender := range []*testNode{pair.higher, pair.lower} {
+		if pair.countPeers() != 0 || !sender.mesh.IsComplete() {
+			t.Fatalf("the meshes keep %d peers without output, or miss one", pair.countPeers())
+		}
+		sender.queueOutput(100)
+		pair.runUntil(func() bool { return sender.mesh.CountLinks() == 1 && pair.isDelivered() })
+		sender.output, sender.sentLength = nil, 0 // as after an acknowledgement
+		pair.runUntil(func() bool { return pair.countPeers() == 0 })
+	}
+}
+
+func TestIdleTimeoutKeepsUnacknowledgedAndEagerConnections(t *testing.T) {
+	for _, hasWorker := range []bool{false, true} {
+		pair := newTestPair(t)
+		if hasWorker {
+			pair.makeWorker()
+			pair.lower.queueOutput(100)
+		}
+		pair.lower.mesh.idleTimeout = time.Millisecond
+		pair.startNodes(pair.lower, pair.higher)
+		pair.runUntil(func() bool { return pair.lower.mesh.CountLinks() == 1 })
+		established := pair.lower.mesh.peers[2].link
+		for range 3 {
+			timer := established.idleTimer
+			pair.runUntil(func() bool { return established.idleTimer != timer || established.peer.link != established })
+		}
+		if established.peer.link != established {
+			t.Errorf("hasWorker = %t: the connection was closed", hasWorker)
+		}
+	}
+}
+
+func TestWorkerTableChangesAdmitAndDisconnectAWorker(t *testing.T) {
+	pair := newTestPair(t)
+	pair.makeWorker()
+	pair.lower.mesh.Start(pair.lower, 1, pair.view.WithWorkers(view.WorkerTable{}))
+	pair.higher.queueOutput(100)
+	pair.startNodes(pair.higher)
+	pair.runFor(50 * time.Millisecond)
+	pair.lower.mesh.ApplyView(pair.view)
+	pair.runUntil(pair.isDelivered)
+	if failureCount := pair.higher.mesh.peers[1].failureCount; failureCount != 0 {
+		t.Fatalf("%d dials failed before the server had the worker table", failureCount)
+	}
+	pair.lower.mesh.ApplyView(pair.view.WithWorkers(pair.view.Workers.Apply(view.WorkerDelta{Version: 2, Removed: []view.MemberID{2}})))
+	pair.runUntil(func() bool { return !pair.higher.mesh.IsComplete() })
+	if peerCount := len(pair.lower.mesh.peers); peerCount != 0 {
+		t.Errorf("the server keeps %d peers after the worker's removal", peerCount)
+	}
+}

@@ -103,3 +103,13 @@ func (v *View) FindNode(node uint32) *Member {
 	}
 	return v.Workers.FindNode(node)
 }
+
+// FindPredecessor returns the server or worker that successor has replaced, or nil.
+func (v *View) FindPredecessor(successor MemberID) *Member {
+	for index := range v.Members {
+		if v.Members[index].Successor == successor {
+			return &v.Members[index]
+		}
+	}
+	return v.Workers.FindPredecessor(successor)
+}
