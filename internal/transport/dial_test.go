@@ -59,7 +59,7 @@ func TestFrozenPeersDoNotBlockALiveOne(t *testing.T) {
 	mesh := pair.lower.mesh
 	const frozenCount = 5 * maxActiveCount
 	for id := range view.MemberID(frozenCount) {
-		mesh.startDial(mesh.peers[3+id])
+		mesh.startDial(mesh.getPeer(3 + id))
 	}
 	pair.runUntil(func() bool { return mesh.GetMemoryBytes() == frozenCount*(dialBytes+handshakeBytes) })
 	pair.lower.queueOutput(10)
