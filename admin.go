@@ -32,6 +32,8 @@ type LockEntry struct {
 	Sequence   uint64 `json:"sequence,omitempty"`
 	Ticket     uint64 `json:"ticket,omitempty"`
 	AgeSeconds int64  `json:"age_seconds"`
+	// WasReplayed is true if an earlier daemon granted the lock. AgeSeconds then counts from the restart, and is a lower bound.
+	WasReplayed bool `json:"replayed,omitempty"`
 	// Range is nil unless the entry is a range lock.
 	Range *EntryRange `json:"range,omitempty"`
 }

@@ -28,6 +28,9 @@ type LockFilter struct {
 	// Limit is the most locks to return: 100 by default, and at most 4096.
 	// Fewer are returned if their names exceed 512 KiB.
 	Limit int
+	// KnownDirectories serves the search for locks on hard links, which docs/paths.md describes. If it is set, a user who
+	// is no operator also gets other users' locks, with digests for the components below these directories.
+	KnownDirectories []string
 }
 
 // LockListing is the result of [Client.ListLocks].
@@ -47,8 +50,10 @@ type ListedLock struct {
 	Kind      Kind   `json:"kind"`
 	IsWaiting bool   `json:"waiting"`
 	LockEntry
-	// WasReplayed is true if an earlier daemon granted the lock. AgeSeconds then counts from the restart.
+	// WasReplayed repeats that of LockEntry.
 	WasReplayed bool `json:"replayed,omitempty"`
+	// ConcealedCount is the number of final components of Name that are digests; see [LockFilter.KnownDirectories].
+	ConcealedCount int `json:"concealed_count,omitempty"`
 }
 
 // MarshalJSON adds the field name_base64 for a name that is not UTF-8, which a JSON string cannot hold.
@@ -73,7 +78,7 @@ type SilentNode struct {
 
 // ListLocks returns the locks that the cluster's clients hold or wait for. It is no snapshot: a lock that
 // is requested or released during the call may be missing. A member that is silent for 2 s is reported in
-// SilentNodes, which is not an error.
+// SilentNodes, which is not an error. A user who is no operator gets only the locks of its own processes.
 func (c *Client) ListLocks(ctx context.Context, filter LockFilter) (LockListing, error) {
 	encoded, err := filter.toProtocol()
 	if err != nil {
@@ -108,15 +113,21 @@ func (f *LockFilter) toProtocol() (*wire.LockFilter, error) {
 		}
 		result.Directories = append(result.Directories, []byte(strings.TrimSuffix(directory, "/")+"/"))
 	}
+	for _, directory := range f.KnownDirectories {
+		result.KnownDirectories = append(result.KnownDirectories, []byte(strings.TrimSuffix(directory, "/")+"/"))
+	}
 	return result, result.Check()
 }
 
 func convertListedLock(lock *wire.ListedLock) ListedLock {
-	converted := ListedLock{Lockspace: string(lock.Lockspace), Name: string(lock.Name), IsWaiting: lock.IsWaiting, WasReplayed: lock.WasReplayed}
+	converted := ListedLock{
+		Lockspace: string(lock.Lockspace), Name: string(lock.Name), IsWaiting: lock.IsWaiting, WasReplayed: lock.WasReplayed,
+		ConcealedCount: lock.ConcealedCount,
+	}
 	converted.Kind, _ = ParseKind(lock.Kind.String()) // Decoding has checked it.
 	converted.LockEntry = LockEntry{
 		Node: lock.Node, Host: lock.Host, PID: lock.PID, Command: lock.Command, Mode: decodeMode(lock.Mode),
-		Sequence: lock.Sequence, Ticket: lock.Ticket, AgeSeconds: int64(lock.Age / time.Second),
+		Sequence: lock.Sequence, Ticket: lock.Ticket, AgeSeconds: int64(lock.Age / time.Second), WasReplayed: lock.WasReplayed,
 	}
 	if bytes := lock.Range; bytes != nil {
 		converted.Range = &EntryRange{Start: bytes.Start, Last: bytes.Last, Owner: bytes.Owner}

@@ -221,6 +221,7 @@ type EngineStatistics struct {
 	PartialGroups  int64 `json:"partial_groups"`
 	ParkedRequests int64 `json:"parked_requests"`
 
+	// HotGroups is empty unless the caller is an operator.
 	HotGroups []HotGroup `json:"hot_groups,omitempty"`
 }
 

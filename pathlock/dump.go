@@ -3,19 +3,27 @@ package pathlock
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 )
 
-// GetLocks returns the result of GetWholeFileLocks, followed by the range locks.
+// GetLocks returns the result of GetWholeFileLocks, followed by the range locks. On a Loftlock mount, the kind Open also has the
+// mounts that have the file open or have kept its lock since. Those do not conflict with a lock on the path.
 func (r *Resolution) GetLocks(
 	ctx context.Context, client *loftlock.Client, kind loftlock.Kind,
 ) (loftlock.LockDump, error) {
 	merged, err := r.GetWholeFileLocks(ctx, client, kind)
 	if err == nil {
 		err = r.appendRangeLocks(ctx, client, kind, &merged)
+	}
+	if err == nil && kind == loftlock.Open && r.IsOnMount() && r.exists {
+		var opened loftlock.LockDump
+		opened, err = client.GetLocks(ctx, Name{Lockspace: r.volume.lockspace, Name: fmt.Sprint("inode/", r.file.number)}.Resource(kind))
+		opened.Granted = slices.DeleteFunc(opened.Granted, func(holder loftlock.LockEntry) bool { return holder.Mode == loftlock.NL })
+		appendEntries(&merged, opened)
 	}
 	return merged, err
 }
@@ -26,7 +34,7 @@ func (r *Resolution) GetWholeFileLocks(
 	ctx context.Context, client *loftlock.Client, kind loftlock.Kind,
 ) (loftlock.LockDump, error) {
 	merged := loftlock.LockDump{Granted: []loftlock.LockEntry{}, Waiting: []loftlock.LockEntry{}}
-	links, err := r.findLockedLinks(ctx, linksearch.Search{Client: client, MayBeIncomplete: true}, kind)
+	links, _, err := r.findLockedLinks(ctx, linksearch.Search{Client: client, MayBeIncomplete: true}, kind)
 	if err != nil {
 		return merged, err
 	}
@@ -61,14 +69,20 @@ func (r *Resolution) appendRangeLocks(
 		if err != nil {
 			return err
 		}
-		if len(merged.Granted) == 0 && len(dump.Granted) > 0 {
-			merged.MasterNode, merged.Pinned = dump.MasterNode, dump.Pinned
-		}
-		merged.Granted = append(merged.Granted, dump.Granted...)
-		merged.Waiting = append(merged.Waiting, dump.Waiting...)
-		merged.OmittedCount += dump.OmittedCount
+		appendEntries(merged, dump)
 	}
 	return nil
+}
+
+// appendEntries adds the entries of a resource that is independent of those in merged.
+func appendEntries(merged *loftlock.LockDump, dump loftlock.LockDump) {
+	if len(merged.Granted) == 0 && len(dump.Granted) > 0 {
+		merged.MasterNode, merged.Pinned = dump.MasterNode, dump.Pinned
+	}
+	merged.Granted = append(merged.Granted, dump.Granted...)
+	merged.Waiting = append(merged.Waiting, dump.Waiting...)
+	merged.OmittedCount += dump.OmittedCount
+	merged.DemotedNode = max(merged.DemotedNode, dump.DemotedNode)
 }
 
 // mergeEntries adds the entries of the next name to merged. A caller appears once,
@@ -89,4 +103,5 @@ func mergeEntries(merged *loftlock.LockDump, next loftlock.LockDump) {
 	merged.Granted = slices.Insert(earlier, len(earlier), next.Granted...)
 	merged.Waiting = slices.Insert(merged.Waiting, 0, next.Waiting...)
 	merged.OmittedCount = max(merged.OmittedCount, next.OmittedCount)
+	merged.DemotedNode = max(merged.DemotedNode, next.DemotedNode)
 }

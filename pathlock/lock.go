@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 )
 
@@ -80,7 +81,7 @@ func (l *Lock) acquireNames(
 		resolution, err := ResolveForClient(ctx, l.client, file)
 		if err == nil && resolution.file != searched { // A renamed link changes only the change time.
 			searched = resolution.file
-			links, err = resolution.findLockedLinks(ctx, linksearch.Search{Client: l.client}, kind)
+			links, err = resolution.waitForLockedLinks(ctx, l.client, kind, mode, !session.HasNoWait(options))
 		}
 		if err != nil {
 			return err
@@ -130,8 +131,7 @@ func (l *Lock) requestPossibleLink(
 	defer cancel()
 	granted, err := l.requestName(limited, target, mode, options)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return nil, fmt.Errorf("%w: this locked path may be a hard link to the file, and the caller cannot examine it",
-			loftlock.ErrUnavailable)
+		return nil, linksearch.ErrUnexamined
 	}
 	return granted, err
 }

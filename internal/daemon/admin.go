@@ -114,7 +114,11 @@ func (a adminCall) finish(payload []byte, err error) {
 		err = a.client.checkAnswerLength(len(payload))
 	}
 	if err != nil {
-		a.fail(wire.StatusUnavailable, err)
+		status := wire.StatusUnavailable
+		if errors.Is(err, errConcealed) {
+			status = wire.StatusDenied
+		}
+		a.fail(status, err)
 		return
 	}
 	a.releaseCharge()

@@ -23,6 +23,7 @@ type client struct {
 	receiver   LocalReceiver
 	pid        int32
 	peer       registry.Peer
+	userID     uint32
 	isOperator bool
 	// acceptedInode is that of the daemon's end of the connection.
 	acceptedInode uint32

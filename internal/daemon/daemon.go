@@ -58,6 +58,7 @@ type Daemon struct {
 	transport     *transport.Transport
 	runner        *runner.Runner
 	statusPool    statusPool
+	nameQuota     nameQuota
 	listingSlots  listingSlots
 	registry      *registry.Registry
 	registryQueue registryQueue

@@ -127,6 +127,9 @@ func (d *Daemon) requestListing(call adminCall, request *wire.AdminRequest) {
 		call.fail(wire.StatusInvalid, err)
 		return
 	}
+	if !d.restrictFilter(call, filter) {
+		return
+	}
 	filter.Limit = cmp.Or(filter.Limit, wire.DefaultListedCount)
 	member := d.findMember(call, cmp.Or(request.Node, d.config.Node))
 	if member == nil {
@@ -136,7 +139,10 @@ func (d *Daemon) requestListing(call adminCall, request *wire.AdminRequest) {
 	if request.Node != 0 {
 		members = []view.Member{*member}
 	}
-	call.finishAsync(func(ctx context.Context) (any, error) { return d.collectListing(ctx, members, filter) })
+	call.finishAsync(func(ctx context.Context) (any, error) {
+		listing, err := d.collectListing(ctx, members, filter)
+		return listing, cmp.Or(err, checkConcealment(filter, listing))
+	})
 }
 
 func (d *Daemon) collectListing(

@@ -22,7 +22,7 @@ type LocalSession struct{ client *client }
 
 // OpenLocalSession returns a session whose events go to receiver.
 func (d *Daemon) OpenLocalSession(receiver LocalReceiver) (*LocalSession, error) {
-	opened := &client{daemon: d, receiver: receiver, pid: int32(os.Getpid()), isOperator: true}
+	opened := &client{daemon: d, receiver: receiver, pid: int32(os.Getpid()), userID: d.access.daemonUserID, isOperator: true}
 	if err := d.runInline(func() { d.clients[opened] = struct{}{} }); err != nil {
 		return nil, err
 	}

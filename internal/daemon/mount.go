@@ -234,7 +234,7 @@ func (m *mount) addSession(session *mountlink.Session, link *mountlink.Conn) err
 		return errors.Join(err, unix.Close(descriptor))
 	}
 	if accepted := m.daemon.attachClient(descriptor); accepted != nil {
-		accepted.isOperator = m.isOperator
+		accepted.userID, accepted.isOperator = m.userID, m.isOperator
 		accepted.mount = &mountSession{
 			mount: m, id: session.ID, displayPID: session.PID,
 			pendingIDs: map[uint32]uint64{}, handles: map[uint32]uint64{}, blockingHandles: map[uint32]time.Duration{},

@@ -104,6 +104,7 @@ func (p *proxy) startReplay() {
 	d.logger.Warn("keeping the locks of a client that does not replay them", "pid", session.Process.PID)
 	c := &client{
 		daemon: d, receiver: p, proxy: p, pid: max(session.Process.PID, 0), socket: session.Socket, hasHello: true,
+		userID:  readProcessOwner(session.Process.PID),
 		version: wire.MaxClientVersion, token: d.registry.NewToken(), resumption: resumption{session: session, phase: resumptionRequested},
 	}
 	p.client, session.client, session.progressTime, d.replay.progressTime = c, c, d.now, d.now

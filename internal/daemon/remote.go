@@ -54,11 +54,17 @@ func (d *Daemon) findMember(call adminCall, node uint32) *view.Member {
 // requestNodeStatus answers call with the status of node.
 func (d *Daemon) requestNodeStatus(call adminCall, node uint32) {
 	if node == 0 || node == d.config.Node {
-		call.finishAsync(func(context.Context) (any, error) { return d.GetNodeStatus() })
+		call.finishAsync(func(context.Context) (any, error) {
+			status, err := d.GetNodeStatus()
+			return call.client.restrictStatus(status), err
+		})
 	} else if member := d.findMember(call, node); member != nil {
 		call.chargedBytes += remoteQueryBytes
 		d.buffers.adminBytes += remoteQueryBytes
-		call.finishAsync(func(ctx context.Context) (any, error) { return d.statusPool.queryNode(ctx, member.Address) })
+		call.finishAsync(func(ctx context.Context) (any, error) {
+			status, err := d.statusPool.queryNode(ctx, member.Address)
+			return call.client.restrictStatus(status), err
+		})
 	}
 }
 

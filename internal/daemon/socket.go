@@ -54,7 +54,7 @@ func (d *Daemon) attachClient(descriptor int) *client {
 	if err != nil {
 		eventloop.CloseDescriptor(descriptor)
 	} else {
-		accepted.pid, accepted.isOperator = credentials.Pid, d.access.isOperator(descriptor, credentials)
+		accepted.pid, accepted.userID, accepted.isOperator = credentials.Pid, credentials.Uid, d.access.isOperator(descriptor, credentials)
 		accepted.peer = registry.NewSocketPeer(descriptor, credentials.Uid)
 		var stat unix.Stat_t
 		_ = unix.Fstat(descriptor, &stat) // The client's socket is then unknown.

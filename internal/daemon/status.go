@@ -106,9 +106,21 @@ func (d *Daemon) startStatusCollection() {
 	if d.view != nil {
 		members = d.listNodes()
 	}
-	d.computeAnswer(func(context.Context) (any, error) { return d.collectClusterStatus(members) }, func(payload []byte, err error) {
+	var restrictedPayload []byte
+	needsRestricted := slices.ContainsFunc(calls, func(call adminCall) bool { return !call.client.isOperator })
+	d.computeAnswer(func(context.Context) (any, error) {
+		status, err := d.collectClusterStatus(members)
+		if err == nil && needsRestricted {
+			restrictedPayload, err = encodeWithoutNames(status)
+		}
+		return status, err
+	}, func(payload []byte, err error) {
 		for _, call := range calls {
-			call.finish(payload, err)
+			if call.client.isOperator {
+				call.finish(payload, err)
+			} else {
+				call.finish(restrictedPayload, err)
+			}
 		}
 		d.isCollectingStatus = false
 		d.startStatusCollection()

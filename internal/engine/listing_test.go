@@ -16,6 +16,7 @@ import (
 type lineCollector []string
 
 func (*lineCollector) GetWaitTime(_ SessionID, id uint32) time.Duration { return time.Duration(id) }
+func (*lineCollector) IsVisible(SessionID) bool                         { return true }
 func (*lineCollector) CountLock(bool, time.Duration) bool               { return true }
 
 func (c *lineCollector) AddLock(lock *wire.ListedLock) {

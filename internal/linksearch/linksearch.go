@@ -32,10 +32,33 @@ type Search struct {
 	ChangeTime time.Time
 	// MayBeIncomplete omits the locks of a node that does not answer, instead of waiting for it.
 	MayBeIncomplete bool
+	// Roots holds the names of the directories from which ReadDirectory can descend, the most important first.
+	Roots []string
+	// ReadDirectory returns the entries of the directory with the given resource name. It serves a caller that is no
+	// operator, and so gets only digests of other users' names. It may be called on another goroutine.
+	ReadDirectory func(name string) (entries []string, isKnown bool)
 }
 
-// ListHolders returns the granted locks that match filter and can be older than ChangeTime.
+// ListHolders returns the granted locks that match filter, which selects one family, and can be older than ChangeTime.
+// Another user's lock appears once for each existing path that it may have, and with a ConcealedCount above zero if
+// it may be in a directory that the caller cannot read.
 func (s Search) ListHolders(ctx context.Context, filter loftlock.LockFilter) ([]loftlock.ListedLock, error) {
+	filter.KnownDirectories = s.selectKnownDirectories(filter.Directories[0])
+	holders, err := s.listOldHolders(ctx, filter)
+	if err != nil || !slices.ContainsFunc(holders, isConcealed) {
+		return holders, err
+	}
+	result := make(chan []loftlock.ListedLock, 1)
+	go func() { result <- s.expandDigests(holders) }() // A file server that does not answer blocks system calls.
+	select {
+	case holders = <-result:
+		return holders, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s Search) listOldHolders(ctx context.Context, filter loftlock.LockFilter) ([]loftlock.ListedLock, error) {
 	filter.Limit = maxListedCount
 	listing, err := s.listLocks(ctx, filter)
 	if err != nil {
@@ -100,7 +123,7 @@ func (s Search) listHoldersByNode(ctx context.Context, filter loftlock.LockFilte
 			continue
 		}
 		filter.Node = node.Node
-		holders, err := s.ListHolders(ctx, filter)
+		holders, err := s.listOldHolders(ctx, filter)
 		if err != nil {
 			return nil, err
 		}

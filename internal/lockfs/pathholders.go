@@ -320,7 +320,8 @@ func (fs *fileSystem) isEntryOf(ctx context.Context, entryName string, target *n
 
 // findLockedLinks searches all path locks of the lockspace for those that may lead to target.
 func (fs *fileSystem) findLockedLinks(ctx context.Context, target *node, changeTime time.Time) (names []string, err error) {
-	search := linksearch.Search{Client: fs.client, ChangeTime: changeTime}
+	search := linksearch.Search{Client: fs.client, ChangeTime: changeTime, ReadDirectory: fs.readNamedDirectory}
+	search.Roots = []string{sourceFamily + path.Clean(fs.source.pathInFileSystem)}
 	listHolders := func(family string) ([]loftlock.ListedLock, error) {
 		return search.ListHolders(ctx, loftlock.LockFilter{Lockspace: fs.lockspace, Kind: new(loftlock.Write), Directories: []string{family}})
 	}
@@ -330,6 +331,11 @@ func (fs *fileSystem) findLockedLinks(ctx context.Context, target *node, changeT
 			return nil, err
 		}
 		for _, holder := range holders {
+			if holder.ConcealedCount > 0 && search.MayHaveLinked(holder) {
+				return nil, linksearch.ErrUnexamined
+			} else if holder.ConcealedCount > 0 {
+				continue
+			}
 			relativePath, _ := filepath.Rel(mountRoot, holder.Name[len(family):]) // Both are absolute.
 			if isLink, isKnown := fs.examinePath(ctx, relativePath, target); isLink || !isKnown && search.MayHaveLinked(holder) {
 				names = append(names, holder.Name)
@@ -338,7 +344,7 @@ func (fs *fileSystem) findLockedLinks(ctx context.Context, target *node, changeT
 	}
 	holders, err := listHolders(entryFamily)
 	for _, holder := range holders {
-		if fs.isEntryOf(ctx, holder.Name, target) {
+		if holder.ConcealedCount == 0 && fs.isEntryOf(ctx, holder.Name, target) {
 			names = append(names, holder.Name)
 		}
 	}

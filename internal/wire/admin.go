@@ -116,6 +116,8 @@ type LockEntry struct {
 	Sequence   uint64        `json:"sequence,omitempty"`
 	Ticket     uint64        `json:"ticket,omitempty"`
 	AgeSeconds int64         `json:"age_seconds"`
+	// WasReplayed is true if an earlier daemon granted the lock. AgeSeconds then counts from its replay.
+	WasReplayed bool `json:"replayed,omitempty"`
 	// Range is nil unless the lock is a range lock.
 	Range *resource.Range `json:"range,omitempty"`
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
@@ -27,18 +28,25 @@ type LockFilter struct {
 	Directories   [][]byte `json:"directories,omitempty"`
 	IsWaitingOnly bool     `json:"waiting,omitempty"`
 	Limit         int      `json:"limit,omitempty"`
+	// KnownDirectories, like Directories in form, asks for other users' locks with concealed names; see Conceal.
+	KnownDirectories [][]byte `json:"known_directories,omitempty"`
+	// ViewerID is the user who asks, or nil for an operator. The asked daemon sets it.
+	ViewerID *uint32 `json:"viewer_id,omitempty"`
 }
 
 // Check returns an error if a field is outside its limits.
 func (f *LockFilter) Check() error {
 	directoryBytes := 0
-	for _, directory := range f.Directories {
+	for _, directory := range slices.Concat(f.Directories, f.KnownDirectories) {
 		if len(directory) == 0 || directory[len(directory)-1] != '/' {
 			return fmt.Errorf("directory %q does not end with a slash", directory)
 		}
 		directoryBytes += len(directory)
 	}
 	switch {
+	case len(f.KnownDirectories) > MaxKnownDirectoryCount || len(f.KnownDirectories) > 0 && !f.SelectsFamilies():
+		return fmt.Errorf("the filter has %d known directories: expected at most %d, and only families of path names as its directories",
+			len(f.KnownDirectories), MaxKnownDirectoryCount)
 	case f.PID < 0:
 		return fmt.Errorf("pid %d is negative", f.PID)
 	case f.Limit < 0 || f.Limit > MaxListedCount:
@@ -75,6 +83,8 @@ type ListedLock struct {
 	Age       time.Duration   `json:"age_nanoseconds"`
 	// WasReplayed is true if an earlier daemon granted the lock. Age then counts from its replay.
 	WasReplayed bool `json:"replayed,omitempty"`
+	// ConcealedCount is the number of final components of Name that are digests.
+	ConcealedCount int `json:"concealed_count,omitempty"`
 }
 
 // SilentNode is a member whose locks are missing from a listing.

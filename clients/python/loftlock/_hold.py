@@ -44,6 +44,7 @@ _MAX_CHECK_INTERVAL = 1.0
 _MIN_CHECK_INTERVAL = 0.001
 # It bounds the wait for a holder that may be unrelated to the file, and may wait for the caller.
 _POSSIBLE_LINK_TIMEOUT = 10.0
+_CONCEALED_POLL_INTERVAL = 0.25
 # A mount answers it once every earlier close(2) of its file on any node has released its lock.
 _BARRIER_ATTRIBUTE = "system.loftlock.barrier"
 
@@ -205,10 +206,30 @@ class Hold:
         if not (links := resolution.get_links()):
             return
         if links != self._searched_links:
-            search = LinkSearch(self.connection, resolution, self._get_remaining_time)
-            self._link_names = yield from search.find_locked_links(self._create_call)
+            self._link_names = yield from self._wait_for_locked_links(resolution)
             self._searched_links = links
         add_links(resolution, self._link_names)
+
+    def _wait_for_locked_links(self, resolution: Resolution) -> Steps[dict[bytes, bool]]:
+        """Repeat the search until no concealed holder conflicts, since its name is unknown."""
+        deadline, modes = time.monotonic() + _POSSIBLE_LINK_TIMEOUT, self.options.modes
+        while True:
+            search = LinkSearch(self.connection, resolution, self._get_remaining_time)
+            links = yield from search.find_locked_links(self._create_call)
+            if not any(
+                Mode.parse(holder["mode"]).conflicts_with(mode)
+                for holder in search.concealed_holders
+                for kind, mode in modes.items()
+                if holder["kind"] == kind.name.lower()
+            ):
+                return links
+            if self.is_try:
+                raise Timeout(self.name)
+            if time.monotonic() >= deadline:
+                message = "a locked path may be a hard link to the file"
+                raise UnavailableError(f"{message}, and the caller cannot examine it")
+            interval = min(_CONCEALED_POLL_INTERVAL, self._get_remaining_time())
+            yield Wait(self.connection, Request(), time.monotonic() + interval)
 
     def _get_remaining_time(self) -> float:
         remaining_time = self.deadline - time.monotonic()

@@ -28,6 +28,9 @@ _MAX_CLOCK_OFFSET = 24 * 3600  # how far the clock of a file server may be behin
 _USUAL_CLOCK_OFFSET = 10  # the same, for a holder whose path cannot be examined
 _MAX_LISTED_COUNT = 4096  # the daemon's limit
 _RETRY_INTERVAL = 0.1
+_MAX_KNOWN_DIRECTORY_COUNT = 64  # the daemon's limit
+_MAX_KNOWN_DIRECTORY_BYTES = 8192
+_DIGITS = b"0123456789"
 
 
 class LinkSearch:
@@ -43,8 +46,12 @@ class LinkSearch:
         assert resolution.file
         self._connection = connection
         self._file = resolution.file
+        self._path = resolution.path
         self._volume = resolution.volume
         self._get_remaining_time = get_remaining_time
+        # The holders that may have a link under a name that the caller cannot read or examine.
+        self.concealed_holders: list[dict[str, Any]] = []
+        self._directory_indexes: dict[bytes, dict[bytes, list[bytes]] | None] = {}
 
     def find_locked_links(
         self, create_call: Callable[[Callable[[], object]], Call]
@@ -54,16 +61,69 @@ class LinkSearch:
         min_age = time.time() - self._file.st_ctime - _USUAL_CLOCK_OFFSET
         enclosing_grants = os.environ.get(ENCLOSING_VARIABLE, "").split()
         for tree in self._volume.trees:
-            holders = yield from self._list_holders(tree.family + b"/", 0)
-            names = [base64.b64decode(holder["name"]) for holder in holders]
-            checks = map(functools.partial(self._check_link, tree), names)
-            results = (yield create_call(functools.partial(list, checks))) if names else []
-            for holder, name, is_link in zip(holders, names, results):
+            known = yield create_call(functools.partial(self._list_known_directories, tree))
+            holders = yield from self._list_holders(known, 0)
+            checks = map(functools.partial(self._examine_holder, tree), holders)
+            results = (yield create_call(functools.partial(list, checks))) if holders else []
+            for holder, candidates in zip(holders, results):
                 is_old = _may_be_older(holder, min_age)
-                is_enclosing = f"{zlib.crc32(name):x}:{holder.get('sequence')}" in enclosing_grants
-                if is_link or (is_link is None and is_old and not is_enclosing):
-                    links[name] = bool(is_link)
+                for name, is_link in candidates.items():
+                    grant = f"{zlib.crc32(name):x}:{holder.get('sequence')}"
+                    if not name and is_old:
+                        self.concealed_holders.append(holder)
+                    elif is_link or (is_link is None and is_old and grant not in enclosing_grants):
+                        links[name] = bool(is_link)
         return links
+
+    def _examine_holder(self, tree: Tree, holder: dict[str, Any]) -> dict[bytes, bool | None]:
+        """Return `_check_link` of each name that `holder` may have. b"" stands for an unknown one.
+
+        A caller that is no operator gets only digests of the components of other users' names.
+        """
+        name = base64.b64decode(holder["name"])
+        known_name, *digests = name.rsplit(b"/", holder.get("concealed_count", 0))
+        candidates = [known_name]
+        results: dict[bytes, bool | None] = {}
+        for digest in digests:
+            indexes = [self._index_directory(tree, directory) for directory in candidates]
+            if None in indexes:
+                results[b""] = None
+            candidates = [child for index in indexes if index for child in index.get(digest, ())]
+        return results | {candidate: self._check_link(tree, candidate) for candidate in candidates}
+
+    def _index_directory(self, tree: Tree, name: bytes) -> dict[bytes, list[bytes]] | None:
+        """Return the names of the entries of `name` by digest, or None if it cannot be read."""
+        if name in self._directory_indexes:
+            return self._directory_indexes[name]
+        self._directory_indexes[name] = None
+        if (path := self._volume.find_visible_path(tree, name)) is None:
+            return None
+        if self._volume.is_cached:
+            revalidate_path(path)
+        with translate_errors("examine", path):
+            index: dict[bytes, list[bytes]] = {}
+            try:
+                for entry in os.listdir(path):
+                    index.setdefault(digest_component(entry), []).append(name + b"/" + entry)
+            except OSError as error:
+                if error.errno not in (*MISSING_ERRORS, errno.ELOOP):
+                    raise
+            self._directory_indexes[name] = index
+        return self._directory_indexes[name]
+
+    def _list_known_directories(self, tree: Tree) -> list[bytes]:
+        """Return the family of `tree`, and the names in it that no directory lists for us."""
+        volume, path = self._volume, self._path
+        names = [tree.family, tree.get_root_name(volume.mount)]
+        while len(path) > len(volume.mount.mountpoint):
+            if not os.access(os.path.dirname(path), os.R_OK):
+                names.append(volume.get_path_name(tree, path))
+            path = os.path.dirname(path)
+        names += [tree.get_root_name(m) for m in volume.mounts if m.device == volume.mount.device]
+        names = [name + b"/" for name in dict.fromkeys(names)][:_MAX_KNOWN_DIRECTORY_COUNT]
+        while sum(map(len, names)) > _MAX_KNOWN_DIRECTORY_BYTES:
+            names.pop()
+        return names
 
     def _check_link(self, tree: Tree, name: bytes) -> bool | None:
         """Return whether `name` is a hard link to the file, or None if it cannot be examined."""
@@ -82,10 +142,12 @@ class LinkSearch:
                 return False
         return None
 
-    def _list_holders(self, directory: bytes, node: int) -> Steps[list[dict[str, Any]]]:
+    def _list_holders(self, directories: list[bytes], node: int) -> Steps[list[dict[str, Any]]]:
+        known = [base64.b64encode(name).decode() for name in directories]
         lock_filter = {
             "lockspace": base64.b64encode(self._volume.lockspace or b"default").decode(),
-            "directories": [base64.b64encode(directory).decode()],
+            "directories": known[:1],
+            "known_directories": known,
             "limit": _MAX_LISTED_COUNT,
         }
         listing = yield from self._send_query(
@@ -103,7 +165,7 @@ class LinkSearch:
         holders = []
         for member in (yield from self._send_query({"command": "status"}))["nodes"]:
             if member["state"] != "joining":
-                holders += yield from self._list_holders(directory, member["node"])
+                holders += yield from self._list_holders(directories, member["node"])
         return holders
 
     def _send_query(self, command: dict[str, Any]) -> Steps[dict[str, Any]]:
@@ -118,6 +180,12 @@ class LinkSearch:
             except UnavailableError:
                 self._get_remaining_time()
             yield Wait(self._connection, Request(), time.monotonic() + _RETRY_INTERVAL)
+
+
+def digest_component(component: bytes) -> bytes:
+    """Return the digest that a listing has for `component`; see docs/protocol.md."""
+    number = int(b"0" + bytes(byte for byte in component if byte in _DIGITS))
+    return b"%02x" % ((zlib.crc32(component.translate(None, _DIGITS)) + number) & 0xFF)
 
 
 def _may_be_older(holder: dict[str, Any], age: float) -> bool:

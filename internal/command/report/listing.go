@@ -17,7 +17,7 @@ func FormatListing(listing loftlock.LockListing) string {
 		if lock.IsWaiting {
 			state = "waiting"
 		}
-		entries.addRow(state, formatSeconds(lock.AgeSeconds), formatMode(lock.LockEntry), lock.Kind.String(),
+		entries.addRow(state, formatAge(lock.LockEntry), formatMode(lock.LockEntry), lock.Kind.String(),
 			formatIdentifier(lock.Node), lock.Host, formatIdentifier(lock.PID), lock.Command, lock.Lockspace, lock.Name)
 	}
 	lines := entries.formatLines()

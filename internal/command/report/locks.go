@@ -72,10 +72,18 @@ func formatMode(entry loftlock.LockEntry) string {
 	return entry.Mode.String()
 }
 
+// formatAge marks an age that counts from a restart of the holder's daemon as a lower bound.
+func formatAge(entry loftlock.LockEntry) string {
+	if entry.WasReplayed {
+		return ">" + formatSeconds(entry.AgeSeconds)
+	}
+	return formatSeconds(entry.AgeSeconds)
+}
+
 func addLockRow(entries *table, kind fmt.Stringer, state string, entry loftlock.LockEntry) {
 	var age string
 	if entry.Sequence != 0 { // Only a holder whose node has answered has an age.
-		age = formatSeconds(entry.AgeSeconds)
+		age = formatAge(entry)
 	}
 	entries.addRow(kind.String(), state, formatMode(entry), formatIdentifier(entry.Node), entry.Host,
 		formatIdentifier(entry.PID), formatIdentifier(entry.Sequence), age, entry.Command)

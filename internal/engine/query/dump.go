@@ -145,7 +145,7 @@ func (s *Service) handleDescription(_ view.MemberID, message peer.Description) {
 		return
 	}
 	entry.state, entry.PID, entry.Command = message.State, int32(message.PID), string(message.Command)
-	entry.Sequence, entry.AgeSeconds = message.Sequence, int64(message.AgeSeconds)
+	entry.Sequence, entry.AgeSeconds, entry.WasReplayed = message.Sequence, int64(message.AgeSeconds), message.WasReplayed
 	pending.dump.undescribedCount--
 	if pending.dump.undescribedCount == 0 {
 		s.finishQuery(pending, nil)
@@ -171,7 +171,7 @@ func (d *dump) buildResult() wire.LockDump {
 		}
 		if entry.Ticket != 0 {
 			waiter := entry.LockEntry
-			waiter.Mode, waiter.Sequence, waiter.AgeSeconds = entry.requestedMode, 0, 0
+			waiter.Mode, waiter.Sequence, waiter.AgeSeconds, waiter.WasReplayed = entry.requestedMode, 0, 0, false
 			result.Waiting = append(result.Waiting, waiter)
 		}
 	}

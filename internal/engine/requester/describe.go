@@ -67,7 +67,7 @@ func (r *Requester) describeClientLock(lock *lockRecord) peer.LockDetails {
 	details.Command = []byte(client.command[:min(len(client.command), peer.MaxCommandLength)])
 	if lock.getMode().IsValid() {
 		details.State, details.Sequence = peer.LockGranted, lock.sequence.Load()
-		details.AgeSeconds = r.getAgeSeconds(lock)
+		details.AgeSeconds, details.WasReplayed = r.getAgeSeconds(lock), r.IsBeforeStart(details.Sequence)
 	}
 	return details
 }

@@ -21,6 +21,8 @@ const workPerListedLock = 64
 type LockCollector interface {
 	// GetWaitTime returns the age of an unanswered request, which the requester does not record.
 	GetWaitTime(session SessionID, requestID uint32) time.Duration
+	// IsVisible reports whether the caller may read the names of the locks of session.
+	IsVisible(session SessionID) bool
 	// CountLock counts a match, and reports whether AddLock is to be called for it.
 	CountLock(isWaiting bool, age time.Duration) bool
 	AddLock(*wire.ListedLock)
@@ -34,6 +36,8 @@ type listingStep struct {
 	// isGroupSelected is the filter's result for lastGroup.
 	lastGroup       arena.Cell
 	isGroupSelected bool
+	// listsConcealed says that the locks of an invisible session are listed too, with concealed names.
+	listsConcealed bool
 }
 
 // ListLocks passes the locks of the node's clients to collector while the work budget lasts, and changes nothing.
@@ -42,7 +46,7 @@ func (r *Requester) ListLocks(cursor int, filter *wire.LockFilter, collector Loc
 	if r.Counters.ClientLocks == 0 || filter.IsWaitingOnly && r.CountRequests() == 0 {
 		return 0
 	}
-	step := listingStep{Requester: r, filter: filter, collector: collector}
+	step := listingStep{Requester: r, filter: filter, collector: collector, listsConcealed: filter.SelectsFamilies()}
 	return r.Cells.Scan(cursor, store.TagLock, step.visitLock)
 }
 
@@ -54,7 +58,8 @@ func (s *listingStep) visitLock(cell arena.Cell) {
 	}
 	binding := s.getLockBinding(lock)
 	client := s.sessions.byID[binding.session]
-	if !client.isOpen || filter.PID != 0 && filter.PID != client.pid || !s.selectsGroup(binding.group) {
+	if !client.isOpen || filter.PID != 0 && filter.PID != client.pid || !s.selectsGroup(binding.group) ||
+		!s.listsConcealed && !s.collector.IsVisible(binding.session) {
 		return
 	}
 	if lock.getMode().IsValid() && !filter.IsWaitingOnly {
@@ -121,6 +126,9 @@ func (s *listingStep) addEntry(cell arena.Cell, entry *wire.ListedLock) {
 	entry.Name = resource.AppendName(nil, key, s.getFile(group, lock), s.View.GroupDigits)
 	entry.Kind, entry.Range = lock.getKind(), s.loadRange(cell, lock)
 	entry.PID, entry.Command = client.pid, client.command
+	if !s.collector.IsVisible(binding.session) {
+		s.filter.Conceal(entry)
+	}
 	s.Cells.AddWork(workPerListedLock)
 	s.collector.AddLock(entry)
 }

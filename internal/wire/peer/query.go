@@ -194,6 +194,8 @@ type LockDetails struct {
 	Command    []byte
 	Sequence   uint64
 	AgeSeconds uint32
+	// WasReplayed says that AgeSeconds counts from a replay.
+	WasReplayed bool
 	// MemberCount is the number of locks that have joined a carrier, or zero.
 	MemberCount uint8
 }
@@ -225,6 +227,7 @@ func (m Description) Code(c *Coder) Description {
 	codeBytes(c, &m.Command)
 	code64(c, &m.Sequence)
 	code32(c, &m.AgeSeconds)
+	codeFlags(c, &m.WasReplayed)
 	code8(c, &m.MemberCount)
 	code16(c, &m.Worker)
 	return m
