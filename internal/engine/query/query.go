@@ -99,6 +99,10 @@ func (s *Service) GetNextDeadline(limit time.Duration) time.Duration {
 
 // CanContinue reports whether Continue has work.
 func (s *Service) CanContinue() bool {
+	return len(s.queries)+s.descriptions.Len()+s.counts.Len()+s.relayed.Len() > 0 && s.hasDueWork()
+}
+
+func (s *Service) hasDueWork() bool {
 	return s.descriptions.CanResume() || s.counts.CanResume() || s.relayed.CanResume() ||
 		len(s.queries) > 0 && s.GetNextDeadline(s.Now+1) <= s.Now
 }

@@ -55,7 +55,7 @@ var mutations = []mutation{
 	{"both modes between PR and CW", "locktable/request.go", "lock.Mode.Join(request.Mode)", "request.Mode"},
 	{"conversion between PR and CW passes compatible waiters", "locktable/grant.go", "waiter.getRequestedMode() == waiter.getMode()", "waiter != nil"},
 	{"epoch in sequence numbers", "requester/request.go", "uint32(cell), lock.sequence.Load()", "uint32(cell), lock.sequence.Load()&(1<<33-1)"},
-	{"epoch increase", "node/node.go", "n.Network.Clock = uint64(next.Epoch) << view.CounterBits", "n.Network.Clock = max(n.Network.Clock, 1<<view.CounterBits)"},
+	{"epoch increase", "node/clock.go", "max(n.Network.Clock, first)", "max(n.Network.Clock, 1<<view.CounterBits)"},
 	{"Lamport clock", "network/input.go", "m.network.Clock = max(m.network.Clock, clock)", ""},
 	{"frames wait for their view", "node/clock.go", "GetEpoch(clock) <= h.View.Epoch && ", ""},
 	{"lease check", "node/clock.go", "n.Now < n.LeaseDeadline && ", ""},
@@ -162,6 +162,14 @@ var backupMutations = []mutation{
 	{"no backup beside a writer", "master/backup.go", " || m.Table.HasWriter(target)", ""},
 }
 
+// workerMutations are caught by a script or by TestSeedsWithWorkers.
+var workerMutations = []mutation{
+	{"frames wait for their workers", "node/clock.go", "workerVersion <= h.View.Workers.Version() || h.IsWorker", "true"},
+	{"exit of a worker starts a segment", "node/clock.go", "max(n.Network.Clock, first)", "max(n.Network.Clock, first&^counterMask)"},
+	{"removed worker is purged", "master/viewchange.go", "m.applyMembers(m.View.Epoch, m.WorkerChanges.HasRemoved)", "m.applyMembers(m.View.Epoch, false)"},
+	{"worker's delegation ends with its demotion", "node/succession.go", "return n.View.Workers.Version()", "return 1 << 31"},
+}
+
 // sizeDetector stands for isCaughtAtSize.
 const sizeDetector = "size"
 
@@ -177,7 +185,7 @@ func TestMutations(t *testing.T) {
 	if mode == "" {
 		t.Skip("this test takes minutes: set LOFTLOCK_MUTATION_TESTS to 1, or to all to try every detector")
 	}
-	for _, tested := range slices.Concat(mutations, replayMutations, overlapMutations, reserveMutations, valueMutations, backupMutations) {
+	for _, tested := range slices.Concat(mutations, replayMutations, overlapMutations, reserveMutations, valueMutations, backupMutations, workerMutations) {
 		t.Run(tested.name, func(t *testing.T) {
 			t.Parallel()
 			binary, isCaught := buildMutant(t, tested, "."), false
@@ -191,6 +199,8 @@ func TestMutations(t *testing.T) {
 				candidates = []string{"TestDeathAfterRefillLeavesEveryGroupMastered"}
 			case slices.Contains(valueMutations, tested):
 				candidates = []string{"TestScripts", "TestSeedsWithValues"}
+			case slices.Contains(workerMutations, tested):
+				candidates = []string{"TestScripts", "TestSeedsWithWorkers"}
 			case slices.Contains(backupMutations, tested):
 				candidates = []string{"TestScripts", "TestSeedsWithValuesAndRestarts"}
 			}

@@ -38,7 +38,7 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 //	range CLIENT NAME MODE FIRST-LAST [OPTION...]; conflicts CLIENT NAME MODE FIRST-LAST
 //	convert|downgrade CLIENT NAME MODE    downgrade and unlock take value=TEXT
 //	unlock CLIENT NAME; cancel CLIENT; disconnect CLIENT
-//	move|pin NAME NODE; unpin NAME; dump NAME [omissions]
+//	move|pin NAME NODE; unpin NAME; dump NAME [omissions] [on=NODE]
 //	stall|resume FROM TO; reset FROM TO   reset loses the bytes in transit
 //	step FROM TO [until-event]            delivers one stalled frame, or those up to a client's next event
 //	fill NODE [admission|rebuild]         other buffers take the memory up to a watermark
@@ -50,7 +50,7 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 //	invent CLIENT NAME MODE               the client will replay a lock that it was never granted
 //	stop NODE; shard NODE                 the next view also omits the node, or gives it the shard
 //	lag|catch-up NODE                     the node gets no view in between
-//	suspend|renew NODE; fence NODE; drain|cancel-drain NODE; join; wait DURATION
+//	suspend|renew NODE; fence NODE; drain|cancel-drain NODE; join [worker]; wait DURATION
 //	batch COMMAND, COMMAND...             no delivery between the commands
 type interpreter struct {
 	*simulation
@@ -148,10 +148,14 @@ func (i *interpreter) execute(words []string) {
 		}
 		i.scenario.allowsDemotion = slices.Contains(words, "demotion")
 		i.scenario.policy.Disabled = i.scenario.allowsDemotion
-		i.addNodes(1) // the only shard stays with its first owner
-		i.addNodes(requireValue(strconv.Atoi(words[1])) - 1)
+		i.addNodes(view.RoleServer, 1) // the only shard stays with its first owner
+		i.addNodes(view.RoleServer, requireValue(strconv.Atoi(words[1]))-1)
 	case "join":
-		i.addNodes(1)
+		if slices.Contains(words, "worker") {
+			i.addNodes(view.RoleWorker, 1)
+		} else {
+			i.addNodes(view.RoleServer, 1)
+		}
 	case "wait":
 		for end := i.now + requireValue(time.ParseDuration(words[1])); i.now < end; i.settle() {
 			i.advanceTime(10 * time.Millisecond)
@@ -181,10 +185,10 @@ func (i *interpreter) execute(words []string) {
 	}
 }
 
-func (i *interpreter) addNodes(count int) {
+func (i *interpreter) addNodes(role view.Role, count int) {
 	for range count {
 		i.lastMemberID++
-		added := &node{member: view.Member{ID: i.lastMemberID, Node: uint32(i.lastMemberID), CapBytes: i.scenario.capBytes}}
+		added := &node{member: view.Member{ID: i.lastMemberID, Node: uint32(i.lastMemberID), CapBytes: i.scenario.capBytes, Role: role}}
 		i.addNode(added)
 		i.commitView()
 		i.startEngine(added, i.views[len(i.views)-1])
@@ -236,6 +240,9 @@ func (i *interpreter) executeLinkCommand(command string, sender, receiver *node)
 
 func (i *interpreter) executeQuery(words []string) {
 	operator, name := i.nodes[0], []byte(words[1])
+	if number, isSelected := strings.CutPrefix(words[len(words)-1], "on="); isSelected {
+		operator = i.parseNode(number)
+	}
 	i.enter(operator)
 	if words[0] == "dump" {
 		operator.engine.DumpLocks(nil, name, resource.Write, func(dump wire.LockDump, err error) {
