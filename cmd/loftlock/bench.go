@@ -93,7 +93,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&options.Duration, "duration", 0,
 		"measured time (default 20s; 2s for footprint, 40s for overload, 45s with losses)")
 	flags.DurationVar(&options.Warmup, "warmup", 2*time.Second,
-		"time for which the traffic runs before the measurement")
+		"time for which the traffic runs before the measurement; wide-job has none by default")
 	flags.DurationVar(&options.EchoDuration, "echo-duration", 0,
 		"time for which the echo floor is measured; 0 skips it (default half of --duration, at most 30s; 0 above 256 nodes)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the workload and the faults")
@@ -213,8 +213,12 @@ func (f *benchFlags) applyDefaults(flags *pflag.FlagSet) {
 	if !flags.Changed("rate") {
 		options.Rate = workload.RatePerNode * float64(options.NodeCount)
 	}
+	scenario := workload.Scenario(strings.ToLower(string(options.Scenario)))
 	if !flags.Changed("duration") {
-		options.Duration = bench.GetDefaultDuration(workload.Scenario(strings.ToLower(string(options.Scenario))))
+		options.Duration = bench.GetDefaultDuration(scenario)
+	}
+	if !flags.Changed("warmup") && scenario == workload.WideJob { // The job's start is part of the measurement.
+		options.Warmup = 0
 	}
 	// The echo daemons all connect to each other.
 	if !flags.Changed("echo-duration") && options.NodeCount <= maxEchoNodeCount {

@@ -3,7 +3,7 @@
 //
 // # Faults
 //
-// --faults takes all or a list, for studio, job-launch, stale-reports and migration-race. Faults come one at a time,
+// --faults takes all or a list, for studio, job-launch, wide-job, stale-reports and migration-race. Faults come singly,
 // 1 to 3 s after the cluster is whole again, and each once before any repeats. A restarted node gets a new load
 // process. The nodes that a fault may evict are in parentheses.
 //
@@ -35,6 +35,7 @@
 //   - local_grant_fraction: Measured grants by the client's own node
 //   - no_network_fraction: Measured acquires that the client's own node granted at once: without a peer, a directory
 //     lookup or a conflict
+//   - local_read_fraction: The part of job_launch, below, that the client's own node granted without a lookup
 //   - late_frame_fraction: Playback requests that took over 42 ms, which is one frame at 24 a second, or missed.
 //     Those of a paused node do not count
 //   - worst_node_p99_us, worst_node_p999_us: The highest acquire_p99_us and acquire_p999_us of any one node
@@ -82,7 +83,9 @@
 //   - before_join, during_join, during_leveling, after_join: With --join, non_conflicting: before the daemon starts;
 //     until it serves its shards, and for at least 1 s; until it has its share; after that
 //   - hot_shot, reader_revocation: Edits of a hot shot; writes of an asset that every node holds
-//   - job_launch, job_publication: In job-launch, all reads of the shared files and directories; their writes
+//   - job_launch, job_publication: In job-launch and wide-job, all reads of the shared files and directories; their
+//     writes
+//   - job_creation, job_listing: In wide-job, the locks on new files and on their directories; the listings
 //   - unstalled_nodes: In stalls, non_conflicting without the requests that were due while their own node was paused
 //   - release_to_grant: From a release to the grant of the waiter that it blocked. One machine only
 //   - send_delay: The load process's own lateness, which all other classes include

@@ -22,6 +22,7 @@ const (
 	classNonConflicting = "non_conflicting"
 	classBeforeFailure  = "before_failure"
 	classDuringFailure  = "during_failure"
+	classJobRead        = "job_launch"
 	classEcho           = "echo"
 )
 
@@ -85,17 +86,17 @@ func (a *analysis) recordByRole(target histograms, class string, node uint32, la
 // sessionSummary is what one session file contributes to a Result.
 type sessionSummary struct {
 	*analysis
-	path                         string
-	session                      history.Session
-	histograms                   histograms
-	operationCount, refusedCount int64
-	grantCount, localCount       int64
-	noNetworkCount               int64
-	frameCount, lateFrameCount   int64
-	scanRefusedCount             int64
-	lastRefusalTime              time.Duration
-	preloadStart, preloadEnd     time.Duration
-	firstFailureTime             time.Duration
+	path                           string
+	session                        history.Session
+	histograms                     histograms
+	operationCount, refusedCount   int64
+	grantCount, localCount         int64
+	noNetworkCount, localReadCount int64
+	frameCount, lateFrameCount     int64
+	scanRefusedCount               int64
+	lastRefusalTime                time.Duration
+	preloadStart, preloadEnd       time.Duration
+	firstFailureTime               time.Duration
 	// backlogEnds holds, for each recovery, the last answer to a request that was sent before its fence and after the previous one.
 	backlogEnds []time.Duration
 	shotGrants  []shotGrant
@@ -201,7 +202,14 @@ func (s *sessionSummary) addAcquire(current *request, activity workload.Activity
 	s.histograms.record("all", latency)
 	switch {
 	case activity == workload.SearchDirectory || activity == workload.ReadJobAsset:
-		s.histograms.record("job_launch", latency)
+		s.histograms.record(classJobRead, latency)
+		if current.answer.Type == history.Granted && loftlock.Path(current.answer.Tag)&(loftlock.PathRemote|loftlock.PathFirstUse) == 0 {
+			s.localReadCount++
+		}
+	case activity == workload.CreateFile || activity == workload.AddEntry:
+		s.histograms.record("job_creation", latency)
+	case activity == workload.ListDirectory:
+		s.histograms.record("job_listing", latency)
 	case activity == workload.Playback && !s.silences.isStalled(s.session.Node, current.scheduled):
 		s.frameCount++
 		if latency > frameDeadline {
@@ -328,6 +336,7 @@ func (a *analysis) summarizeRequests(directory string) (sessions []history.Sessi
 		noNetworkCount += summary.noNetworkCount
 		frameCount += summary.frameCount
 		lateFrameCount += summary.lateFrameCount
+		result.LocalReadFraction += divide(summary.localReadCount, result.Latency[classJobRead].Count)
 		result.RefusedCount += summary.refusedCount
 		result.PreloadSeconds = max(result.PreloadSeconds, (summary.preloadEnd - summary.preloadStart).Seconds())
 	}

@@ -28,6 +28,7 @@ type Result struct {
 	EchoP999           float64 `json:"echo_p999_us"`
 	LocalGrantFraction float64 `json:"local_grant_fraction"`
 	NoNetworkFraction  float64 `json:"no_network_fraction"`
+	LocalReadFraction  float64 `json:"local_read_fraction"`
 	LateFrameFraction  float64 `json:"late_frame_fraction"`
 	WorstNodeP99       float64 `json:"worst_node_p99_us"`
 	WorstNodeP999      float64 `json:"worst_node_p999_us"`

@@ -64,6 +64,9 @@ func (r *Result) WriteText(output io.Writer) error {
 			"%.1f%% needed no network; %.3f%% of playback frames waited over %v; the worst node is %d",
 			100*r.NoNetworkFraction, 100*r.LateFrameFraction, frameDeadline, r.WorstNode)
 	}
+	if r.Latency[classJobRead].Count > 0 {
+		writeLine("Job", "%.1f%% of its lookups and reads were granted locally", 100*r.LocalReadFraction)
+	}
 	writeLine("Memory", "peak %.1f%% of the cap by the daemon's count, %.1f%% by the kernel's; idle daemon %s",
 		100*r.PeakLockMemoryFraction, 100*r.PeakResidentFraction, bytesize.Format(r.IdleResidentBytes))
 	writeLine("", "%.1f bytes per resource by the daemons' count, %.1f by the kernel's",

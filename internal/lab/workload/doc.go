@@ -28,6 +28,7 @@
 //   - handoff: Each node rewrites 60 new files for 2 s, and another node then reads each about once
 //   - own-files: Nine in ten requests of a node are for 600 files of its own, which start on another node. The rest
 //     are for those of random nodes
+//   - wide-job: Every node runs the same job, from the start of the traffic on; see below
 //   - rack-loss, fleet-loss: studio. After a third of the measurement, the last rack of servers fails, or the last
 //     workers do, all at once and with their clients
 //   - worker-churn: studio. From a sixth of the measurement on, a random worker fails every 2 s. Once it is removed, a
@@ -66,6 +67,20 @@
 // requests. Two fifths read one of 2,560 files in 64 sets, chosen by Zipf's law; half of the sets are new with each
 // job. Both are held for 1 ms on average. The rest play back and write frames. About one request in 20,000 takes EX
 // on a shared file or directory.
+//
+// # One job on every node
+//
+// In wide-job, 35% of the operations are lookups. Seven in ten take PR on the meta lock of one of the job's seven
+// ancestors, two on that of a package, and one takes CR on that of the frame or log directory. The others are reads.
+// Seven in ten are for one of 3,072 files in 64 packages, both chosen by Zipf's law, two for one of 16 unchanged files
+// in the log directory, and one for the scene. All are held for 1 ms on average. The writes do not count toward the rate:
+//
+//   - Each of the two directories gets 50 new files a second, from all nodes. A creation takes EX, EX and CW on the
+//     file for 20 ms, and independently CW on the directory's meta lock
+//   - The last four nodes each list both directories once a second, with PR on the meta lock for 5 ms
+//   - The first node republishes the scene every 5 s on average, with EX on its write lock for 5 ms
+//
+// The job's names are the same for every name shape, which applies to the held locks.
 //
 // # Path walks
 //

@@ -91,6 +91,9 @@ func (s Shape) AppendName(name []byte, file File) []byte {
 	if file.isAncestor() {
 		return appendAncestorName(name, file)
 	}
+	if file.isOfWideJob() {
+		return appendJobName(name, file)
+	}
 	shape := s.resolve(file)
 	if name, isFlat := appendFlatName(name, shape, file); isFlat {
 		return name

@@ -26,12 +26,13 @@ const (
 	RackLoss      Scenario = "rack-loss"
 	FleetLoss     Scenario = "fleet-loss"
 	WorkerChurn   Scenario = "worker-churn"
+	WideJob       Scenario = "wide-job"
 )
 
 // Scenarios lists all scenarios.
 var Scenarios = []Scenario{
 	Studio, Footprint, HeavyMaster, StaleReports, MigrationRace, Overload, JobLaunch, Stalls,
-	SharedTree, ShortScans, Handoff, OwnFiles, RackLoss, FleetLoss, WorkerChurn,
+	SharedTree, ShortScans, Handoff, OwnFiles, RackLoss, FleetLoss, WorkerChurn, WideJob,
 }
 
 const (

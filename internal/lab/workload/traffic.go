@@ -40,6 +40,10 @@ const (
 	UseOtherFile // reads such a file of a random node
 
 	WalkPath // looks up a name in an ancestor directory of another task's file
+
+	CreateFile    // writes a new frame or log into a directory that every node's job uses
+	AddEntry      // takes that directory's meta lock for a creation
+	ListDirectory // lists that directory
 	activityLimit
 )
 
@@ -83,6 +87,7 @@ var mixes = map[Scenario]activityMix{
 	},
 	StaleReports:  {ReadAsset: 15, Playback: 15, EditShot: 70},
 	MigrationRace: {Playback: 10, EditShot: 10, Overwrite: 5, Publish: 5, Race: 70},
+	WideJob:       {SearchDirectory: 35, ReadJobAsset: 65},
 	SharedTree:    {OpenFile: 100},
 	ShortScans:    {ScanFiles: 100},
 	Handoff:       {WriteBatch: 90, ReadBatch: 10},
@@ -149,6 +154,9 @@ func NewGenerator(population *Population) *Generator {
 	}
 	g.shares = computeTaskShares(mixes[g.Scenario], operationCounts)
 	g.launchShares = computeTaskShares(launchMix, operationCounts)
+	if g.Scenario == WideJob {
+		g.addWideJobShares()
+	}
 	return g
 }
 
@@ -212,6 +220,10 @@ func (g *Generator) generateFileTask(elapsed time.Duration) Task {
 		return step
 	}
 	task := Task{Activity: g.chooseActivity(elapsed), Modes: ReadModes, NextMode: resource.NoMode}
+	if g.Scenario == WideJob {
+		g.fillWideJob(&task)
+		return task
+	}
 	switch task.Activity {
 	case ReadAsset:
 		task.File, task.Hold = g.chooseFrame(g.chooseZipfIndex(g.assetCount)), g.generateHold(5*time.Millisecond)

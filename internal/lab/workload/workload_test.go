@@ -131,7 +131,7 @@ func TestSmallestWorkloadsGenerateTasks(t *testing.T) {
 			generator := NewGenerator(NewPopulation(spec, nodeCount-1))
 			for index := range 2000 {
 				if task := generator.GenerateTask(time.Duration(index) * 20 * time.Millisecond); mixes[scenario][task.Activity] == 0 &&
-					(scenario != JobLaunch || launchMix[task.Activity] == 0) {
+					(scenario != JobLaunch || launchMix[task.Activity] == 0) && (scenario != WideJob || generator.shares.byActivity[task.Activity] == 0) {
 					t.Fatalf("%s generated activity %d", scenario, task.Activity)
 				}
 			}
