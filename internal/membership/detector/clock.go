@@ -54,6 +54,7 @@ func (c *quorumClock) recordCheck(startTime time.Duration) {
 type Snapshot struct {
 	Members []MemberSuspicion `json:"members,omitempty"`
 	Links   []LinkSuspicion   `json:"links,omitempty"`
+	Outages []Outage          `json:"outages,omitempty"`
 }
 
 // MemberSuspicion describes a member that has shown no lease for Age.
@@ -91,6 +92,7 @@ func (d *Detector) newSnapshot() (snapshot Snapshot) {
 			})
 		}
 	}
+	snapshot.Outages = d.listRecentOutages()
 	links := d.sortLinks()
 	for _, link := range links[:min(len(links), maxSnapshotLinkCount)] {
 		snapshot.Links = append(snapshot.Links, link.LinkSuspicion)
@@ -113,6 +115,12 @@ func (d *Detector) Restore(now time.Duration, snapshot Snapshot, snapshotAge tim
 			m.restoredAge = max(m.restoredAge, d.clock.getTime(now)-snapshotTime+suspicion.Age)
 			m.restartAge = max(m.restartAge, suspicion.RestartAge)
 			m.formerCoordinator = cmp.Or(m.formerCoordinator, suspicion.FormerCoordinator)
+		}
+	}
+	for _, outage := range snapshot.Outages {
+		if m := d.byID[outage.ID]; m != nil {
+			m.outageEnd = max(m.outageEnd, d.clock.getTime(now)-snapshotAge-outage.Age)
+			m.repeatDeadline = max(m.repeatDeadline, m.outageEnd+d.timing.timeout)
 		}
 	}
 	for _, suspicion := range snapshot.Links {

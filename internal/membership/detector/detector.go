@@ -79,6 +79,12 @@ type memberState struct {
 	// downtime rises while the member is a suspect that most observers miss. It falls at a quarter of that rate
 	// while the member is no suspect and no recovery waits.
 	downtime time.Duration
+	// leaseDowntime is the downtime at leaseTime.
+	leaseDowntime time.Duration
+	// outageEnd is the end of the last outage, and pendingOutageEnd that of the present suspicion's. Each may be noOutage.
+	outageEnd, pendingOutageEnd time.Duration
+	// Until sparedDeadline, the member is on the side of a partition that a verdict has spared.
+	sparedDeadline time.Duration
 	// isRefused is set if the member's address has refused a connection since leaseTime.
 	isRefused bool
 	// restartAge is the age at which the time for a restart ends, or zero if no term has seen such a refusal.
@@ -96,12 +102,15 @@ type memberState struct {
 	formerCoordinator uint32
 	// isLateWithOthers is set if the suspect was part of a mass failure.
 	isLateWithOthers bool
+	// repeatDeadline is one failure timeout after the member's return from a mass failure.
+	repeatDeadline time.Duration
 }
 
 // report holds the latest results of one node's Prober.
 type report struct {
 	receiptTime time.Duration
-	results     map[view.MemberID]*Result
+	// rawResults decide about suspects. results, for all other rules, lack the rounds up to the end of each outage.
+	rawResults, results map[view.MemberID]*Result
 }
 
 // Detector is the failure detector of one coordinator's term. It is not safe for concurrent use.
@@ -113,6 +122,7 @@ type Detector struct {
 	// members is sorted by ID.
 	members []*memberState
 	byID    map[view.MemberID]*memberState
+	byNode  map[uint32]*memberState
 	links   map[[2]view.MemberID]*linkState
 	// reports and probingNodes, whose last Request was not empty, are indexed by node.
 	reports      map[uint32]report
@@ -138,21 +148,25 @@ func New(self uint32, failureTimeout, now time.Duration) *Detector {
 	return &Detector{
 		self: self, timing: intervals, clock: quorumClock{timing: intervals, checkTime: now},
 		byID: map[view.MemberID]*memberState{}, links: map[[2]view.MemberID]*linkState{},
-		reports: map[uint32]report{}, probingNodes: map[uint32]bool{},
+		byNode: map[uint32]*memberState{}, reports: map[uint32]report{}, probingNodes: map[uint32]bool{},
 	}
 }
 
 // AddMember starts to monitor member, as if it had just shown a lease.
 func (d *Detector) AddMember(now time.Duration, member Member) {
-	added := &memberState{Member: member, leaseTime: d.clock.getTime(now)}
+	added := &memberState{Member: member, leaseTime: d.clock.getTime(now), outageEnd: noOutage, pendingOutageEnd: noOutage}
 	index, _ := slices.BinarySearchFunc(d.members, member.ID, func(m *memberState, id view.MemberID) int {
 		return cmp.Compare(m.ID, id)
 	})
 	d.members, d.byID[member.ID] = slices.Insert(d.members, index, added), added
+	d.byNode[member.Node] = added
 }
 
 // RemoveMember forgets a member that has left or is dead. Evaluate itself removes those that it declares dead.
 func (d *Detector) RemoveMember(id view.MemberID) {
+	if m := d.byID[id]; m != nil && d.byNode[m.Node] == m {
+		delete(d.byNode, m.Node)
+	}
 	delete(d.byID, id)
 	d.members = slices.DeleteFunc(d.members, func(m *memberState) bool { return m.ID == id })
 	maps.DeleteFunc(d.links, func(ends [2]view.MemberID, _ *linkState) bool { return ends[0] == id || ends[1] == id })
@@ -164,16 +178,18 @@ func (d *Detector) RecordRenewal(now time.Duration, id view.MemberID, renewal Re
 	if m == nil {
 		return
 	}
-	m.downtime = max(0, m.downtime-max(0, renewal.PauseDuration-m.renewal.PauseDuration))
-	m.renewal = renewal
+	pauseDuration := max(0, renewal.PauseDuration-m.renewal.PauseDuration)
+	m.downtime, m.renewal = max(0, m.downtime-pauseDuration), renewal
+	d.finishOutage(m, pauseDuration >= newTiming(m.FailureTimeout).round)
 	if !renewal.HasLease {
 		return
 	}
 	if m.isLateWithOthers {
-		d.returnDeadline = quorumTime + d.timing.timeout/2
+		d.returnDeadline, m.repeatDeadline = quorumTime+d.timing.timeout/2, quorumTime+d.timing.timeout
 	}
 	m.leaseTime, m.restoredAge, m.restartAge, m.hasShownLease = quorumTime, 0, 0, true
 	m.isRefused, m.isMissed, m.isLateWithOthers, m.formerCoordinator = false, false, false, 0
+	m.leaseDowntime = m.downtime
 }
 
 // DeferSuspicion discards this term's count of a member that cannot be expected to renew yet,
@@ -210,9 +226,12 @@ func (d *Detector) SetReplaceable(id view.MemberID, isReplaceable bool) {
 
 // RecordResults records the answer of node to a Request.
 func (d *Detector) RecordResults(now time.Duration, node uint32, results []Result) {
-	received := report{receiptTime: now, results: make(map[view.MemberID]*Result, len(results))}
+	received := report{
+		receiptTime: now, rawResults: make(map[view.MemberID]*Result, len(results)),
+		results: d.excludeOutages(d.clock.getTime(now), node, results),
+	}
 	for index := range results {
-		received.results[results[index].ID] = &results[index]
+		received.rawResults[results[index].ID] = &results[index]
 	}
 	d.reports[node] = received
 }

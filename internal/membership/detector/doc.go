@@ -19,4 +19,9 @@
 //     link is broken if those probes fail across it for T/2, if only one end loses probes to most peers, or if the
 //     report lasts for 5/4 T (13/4 T under congestion). The end with more failures is dead. A local cause
 //     of its failed dials counts as one. In a tie, half-open connections show the end with a firewall rule.
+//  6. An outage is evidence only for rule 2. If members were silent in large numbers, rules 3 and 5 see no probe from
+//     or to them from before their return, and count none of that time. Nor is one run of missed probes packet loss,
+//     unless lock traffic is overdue.
+//  7. Once a verdict has spared several members, an end that fails to reach them loses against one that reaches them.
+//     So a partition between two groups removes only one of them.
 package detector

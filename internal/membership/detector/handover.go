@@ -28,7 +28,8 @@ func (d *Detector) updateMiss(m *memberState, results tally, exceedsReserve bool
 	if !m.isMissed {
 		m.missTime = d.quorumTime
 	}
-	m.isMissed = results.reachedCount > 0 && (isSilent && (isReachedByHalf || exceedsReserve) || d.IsOverdue(m.ID))
+	m.isMissed = results.reachedCount > 0 && d.quorumTime >= m.getOutageEnd() &&
+		(isSilent && (isReachedByHalf || exceedsReserve) || d.IsOverdue(m.ID))
 }
 
 // listMissedMembers leaves out new misses: a member that resumes after a stall answers one of the voters first.

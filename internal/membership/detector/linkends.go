@@ -46,6 +46,7 @@ type linkEnd struct {
 	// isComplete is set if the end has probed the other end and its further peers for silentRoundCount rounds.
 	isComplete bool
 	// isLossy is set if lossyPeers has most of the further peers. One is too few, since it may be at fault itself.
+	// Unless the link is reported at present, one outage must not explain all of those losses.
 	isLossy        bool
 	lossyPeers     []view.MemberID
 	slowRoundCount int
@@ -55,6 +56,7 @@ func (d *Detector) summarizeEnd(id, otherID view.MemberID) linkEnd {
 	end := linkEnd{memberState: d.byID[id]}
 	results := d.reports[end.Node].results
 	peerCount, completeCount := 0, 0
+	needsVerdict := d.links[sortEnds(id, otherID)].isReported
 	for _, peer := range d.samplePeers() {
 		if peer.ID == id || peer.ID == otherID || !d.isSteady(peer.ID) {
 			continue
@@ -65,12 +67,13 @@ func (d *Detector) summarizeEnd(id, otherID view.MemberID) linkEnd {
 			end.slowRoundCount += bits.OnesCount16(result.SlowRounds)
 			if result.countLosses() >= minLossCount {
 				end.lossyPeers = append(end.lossyPeers, peer.ID)
+				needsVerdict = needsVerdict || !result.isOneOutage()
 			}
 		}
 	}
 	// Members that have just joined must not delay the verdict.
 	end.isComplete = results[otherID] != nil && completeCount >= peerCount*9/10
-	end.isLossy = len(end.lossyPeers) > max(1, peerCount/2)
+	end.isLossy = needsVerdict && len(end.lossyPeers) > max(1, peerCount/2)
 	return end
 }
 
@@ -104,7 +107,8 @@ func (d *Detector) judgeLinks(links []*linkState, decision *Decision) (needsHand
 		case !first.isComplete || !second.isComplete || !d.isBroken(link, first, second):
 		case (first.Node == d.self || second.Node == d.self) && slices.ContainsFunc(d.listCandidates(), isImpartial):
 			needsHandover = true
-		case d.compareEnds(first, second) > 0:
+		case d.isOnLosingSide(first.memberState, second.memberState),
+			!d.isOnLosingSide(second.memberState, first.memberState) && d.compareEnds(first, second) > 0:
 			d.removeEnd(first, second, decision)
 		default:
 			d.removeEnd(second, first, decision)
@@ -213,5 +217,6 @@ func (d *Detector) removeEnd(faulty, other linkEnd, decision *Decision) {
 			death.UnreachedNodes = append(death.UnreachedNodes, node)
 		}
 	}
+	d.sparePeers(faulty.memberState)
 	d.declareDeath(death, decision)
 }

@@ -82,7 +82,8 @@ func (d *Detector) updateLinks(elapsed time.Duration) {
 
 func (d *Detector) updateAges(link *linkState, elapsed time.Duration) {
 	first, second := d.byID[link.Ends[0]], d.byID[link.Ends[1]]
-	if d.isSuspect(first) || d.isSuspect(second) || first.renewal.IsStalled || second.renewal.IsStalled {
+	if d.isSuspect(first) || d.isSuspect(second) || first.renewal.IsStalled || second.renewal.IsStalled ||
+		d.quorumTime < max(first.getOutageEnd(), second.getOutageEnd()) {
 		elapsed = 0
 	}
 	link.ReportAge += elapsed
@@ -91,7 +92,7 @@ func (d *Detector) updateAges(link *linkState, elapsed time.Duration) {
 	}
 	// A probe is a round trip, so the result of either end covers both directions.
 	result, reverse := d.reports[first.Node].results[second.ID], d.reports[second.Node].results[first.ID]
-	if result != nil && reverse != nil && d.hasSteadyPeer(first) && d.hasSteadyPeer(second) {
+	if result != nil && reverse != nil && d.hasSteadyPeers(first) && d.hasSteadyPeers(second) {
 		// Both ends have run for these rounds, even if a lossy coordinator has not heard them.
 		roundCount := min(result.countSilentRounds(), reverse.countSilentRounds())
 		link.ProbeAge = max(link.ProbeAge, time.Duration(roundCount-1)*d.timing.round)
@@ -125,14 +126,16 @@ func (d *Detector) hasOnlyFastProbes(id, otherID view.MemberID) bool {
 	return results[otherID] != nil
 }
 
-// hasSteadyPeer reports whether another member has answered each of the recent probes of m.
-func (d *Detector) hasSteadyPeer(m *memberState) bool {
+// hasSteadyPeers reports whether other members have answered each of the recent probes of m: a third of the rest, or
+// more than can be cut off with m without a mass failure.
+func (d *Detector) hasSteadyPeers(m *memberState) bool {
+	steadyCount := 0
 	for id, result := range d.reports[m.Node].results {
 		if id != m.ID && result.RoundCount >= failedRoundCount && result.MissedRounds == 0 {
-			return true
+			steadyCount++
 		}
 	}
-	return false
+	return steadyCount > 0 && (3*steadyCount >= len(d.members)-2 || d.isMassFailure(1+steadyCount))
 }
 
 // sortLinks returns the links, with those that are closest to a verdict first.

@@ -78,7 +78,12 @@ func (d *Detector) updateSuspects(elapsed time.Duration) (suspects []*memberStat
 		}
 	}
 	for _, m := range suspects {
-		m.isLateWithOthers = m.isLateWithOthers || d.isMassFailure(len(suspects))
+		if !m.isLateWithOthers && d.isMassFailure(len(suspects)) { // The first suspects are part of it too.
+			m.isLateWithOthers, m.downtime = true, min(m.downtime, m.leaseDowntime)
+			if d.quorumTime < m.repeatDeadline { // The cause has recurred, so those that had not returned wait with m.
+				d.returnDeadline = max(d.returnDeadline, m.leaseTime+m.FailureTimeout)
+			}
+		}
 	}
 	return suspects
 }
@@ -97,7 +102,9 @@ func (d *Detector) ListObservers() (observers []uint32) {
 }
 
 // tally counts the observers of one suspect, other than its own node, by their results.
-type tally struct{ observerCount, reportCount, reachedCount, steadyCount, lossyCount, failedCount, refusedCount int }
+type tally struct {
+	observerCount, reportCount, reachedCount, steadyCount, silentCount, lossyCount, failedCount, refusedCount int
+}
 
 func (t *tally) isMajority(count int) bool { return count > t.observerCount/2 }
 
@@ -107,7 +114,7 @@ func (d *Detector) countResults(m *memberState, observers []uint32) (t tally) {
 			continue
 		}
 		t.observerCount++
-		result := d.reports[node].results[m.ID]
+		result := d.reports[node].rawResults[m.ID]
 		if result == nil {
 			continue
 		}
@@ -120,6 +127,9 @@ func (d *Detector) countResults(m *memberState, observers []uint32) (t tally) {
 		}
 		if result.RoundCount > 0 && result.SlowRounds == 0 {
 			t.steadyCount++
+		}
+		if result.countSilentRounds() > 0 {
+			t.silentCount++
 		}
 		if bits.OnesCount16(result.MissedRounds) >= minLossCount {
 			t.lossyCount++
@@ -140,6 +150,7 @@ func (d *Detector) evaluateSuspects(
 	}
 	for _, m := range suspects {
 		results := d.countResults(m, observers)
+		d.updateOutage(m, results)
 		isDown := 2*results.reachedCount < results.observerCount || results.isMajority(results.lossyCount)
 		if isDown && !m.isLateWithOthers {
 			m.downtime = min(m.downtime+elapsed, 2*m.FailureTimeout)
@@ -161,7 +172,7 @@ func (d *Detector) evaluateSuspects(
 
 // findDeathCause returns why the suspect m is dead, or "".
 func (d *Detector) findDeathCause(m *memberState, results tally, exceedsReserve bool) string {
-	age, own := d.getAge(m), d.reports[d.self].results[m.ID]
+	age, own := d.getAge(m), d.reports[d.self].rawResults[m.ID]
 	isAlone, isAtBound := results.observerCount < 2, age >= newTiming(m.FailureTimeout).maxSuspicion
 	needsUnanimity := exceedsReserve && !isAtBound
 	// The coordinator's own result is the latest, and shows first that a suspect has returned.
@@ -201,7 +212,7 @@ func (d *Detector) isDelayingOthers(m *memberState) bool {
 
 func (d *Detector) listFailedObservers(m *memberState, observers []uint32) (nodes []uint32) {
 	for _, node := range observers {
-		if result := d.reports[node].results[m.ID]; result != nil && result.MissedRounds != 0 && node != m.Node {
+		if result := d.reports[node].rawResults[m.ID]; result != nil && result.MissedRounds != 0 && node != m.Node {
 			nodes = append(nodes, node)
 		}
 	}
