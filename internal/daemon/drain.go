@@ -203,6 +203,9 @@ func (d *Daemon) waitUntilDrained(keepsVote bool, offerVote func()) error {
 		if failure != nil || drain.isLeaving {
 			return failure
 		}
+		if drain.releaseDeadline != 0 || drain.failure != nil { // The node leaves in any case.
+			d.runner.ForceDrain()
+		}
 		if mayLeave = keepsVote || drain.awaitsVote && d.canLeaveVoters(offerTime); mayLeave || !drain.awaitsVote {
 			time.Sleep(drainPollInterval)
 		} else if keepsVote = drain.releaseDeadline != 0 || d.isClusterDrained(); keepsVote {

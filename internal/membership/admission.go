@@ -25,7 +25,11 @@ const (
 
 // changeTimes has the times at which a replica applied changes, by incarnation. It lets a new
 // coordinator continue a wait. A change from before the replica's start has no entry.
-type changeTimes struct{ joins, deaths, removals map[uint64]time.Duration }
+type changeTimes struct {
+	joins, deaths, removals map[uint64]time.Duration
+	// lastReturn is when a machine last returned from a restart of the whole cluster, or zero.
+	lastReturn time.Duration
+}
 
 func newChangeTimes() changeTimes {
 	return changeTimes{

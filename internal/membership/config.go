@@ -47,8 +47,8 @@ type Config struct {
 	// FailureTimeout is the silence after which this node is declared dead.
 	FailureTimeout time.Duration
 	// RestartTimeout is how long, after a restart of the whole cluster, this
-	// node as the coordinator waits for the others before it runs their fence
-	// agents. The default is three times FailureTimeout.
+	// node as the coordinator waits for the next machine before it runs the fence
+	// agents of the missing ones. The default is three times FailureTimeout.
 	RestartTimeout time.Duration
 	// DisablesDemotion keeps this node, as the coordinator, from demoting any member.
 	DisablesDemotion bool

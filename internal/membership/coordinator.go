@@ -63,11 +63,13 @@ type coordinator struct {
 	// wasInService is set if no outage of the cluster has shortly preceded startTime.
 	wasInService bool
 	// hasSurvivor is set once a member from before this term has voted or renewed, or a node has joined.
-	hasSurvivor  bool
-	needsEpoch   bool
-	policyPaused bool
-	announceTime time.Duration
-	announcement announcement
+	hasSurvivor bool
+	// restartDeadline ends the wait for the machines after a restart of the whole cluster.
+	restartDeadline time.Duration
+	needsEpoch      bool
+	policyPaused    bool
+	announceTime    time.Duration
+	announcement    announcement
 	// silenceChecks is ordered by start time. The last view of this term was committed at viewTime.
 	silenceChecks []silenceCheck
 	viewTime      time.Duration
@@ -97,6 +99,8 @@ type session struct {
 	stateSendTime time.Duration
 	// leaveTime is when the member first asked to leave.
 	leaveTime time.Duration
+	// drainWaitCondition is the last result of findDrainWaitCondition.
+	drainWaitCondition string
 
 	// addressOwner is the later incarnation that a dial of the member's address has last reached, or zero.
 	// The member's agent waits until proofDeadline for that.
@@ -172,6 +176,7 @@ func (m *Machine) startCoordinator() {
 			c.sessions[member.ID].grantTime = deathTime
 		}
 	}
+	c.updateRestartDeadline()
 	c.restoreSuspicions(new(m.newSnapshotReport()))
 	c.applyResumption()
 	c.repeatLostRemovals()
@@ -305,6 +310,7 @@ func (c *coordinator) runTimers() {
 	if c.now >= max(c.planTime, c.minPlanTime) {
 		c.planTime = c.now + c.timing.renewal                                  // Each quorum check makes it earlier.
 		c.minPlanTime = c.now + scaleInterval(c.timing.retry, len(c.sessions)) // A plan visits every member.
+		c.updateRestartDeadline()
 		c.redialMembers()
 		c.announceToSeeds()
 		c.queryWitnesses()

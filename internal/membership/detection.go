@@ -107,7 +107,9 @@ func (c *coordinator) detectFailures() {
 	for index := range current.Members {
 		member := &current.Members[index]
 		c.detector.SetReplaceable(member.ID, isReplaceable(member))
-		if c.announcement.isPending[member.Address] || c.now < c.getRestartDeadline(member)-member.FailureTimeout {
+		if c.now < c.getRestartDeadline(member)-member.FailureTimeout {
+			c.detector.ClearSuspicion(c.now, member.ID) // The deadline may have moved.
+		} else if c.announcement.isPending[member.Address] {
 			c.detector.DeferSuspicion(c.now, member.ID)
 		}
 	}

@@ -1,14 +1,22 @@
 package membership
 
-// Drain asks for a view in which this member is draining.
+// Drain asks for a view in which this member is draining, once the other members have the memory for its groups.
 func (m *Machine) Drain() {
 	m.member.isDraining = true
 	m.member.sendNow()
 }
 
+// ForceDrain is Drain, even if the other members lack the memory for this one's groups.
+func (m *Machine) ForceDrain() {
+	if !m.member.isDrainForced {
+		m.member.isDrainForced = true
+		m.Drain()
+	}
+}
+
 // CancelDrain undoes Drain. It has no effect after Leave.
 func (m *Machine) CancelDrain() {
-	m.member.isDraining, m.member.offersVote = m.member.isLeaving, false
+	m.member.isDraining, m.member.offersVote, m.member.isDrainForced = m.member.isLeaving, false, false
 	m.member.sendNow()
 }
 

@@ -52,6 +52,9 @@ func (m *Message) AppendTo(buffer []byte) []byte {
 func DecodeMessage(data []byte) (*Message, error) {
 	text, compressed, hasDelta := bytes.Cut(data, []byte{deltaSeparator})
 	message, err := codec.DecodeJSON[Message](text)
+	if err == nil {
+		err = message.checkLength(len(data))
+	}
 	if err == nil && hasDelta && message.Update != nil {
 		err = message.Update.addDelta(compressed)
 	}

@@ -34,7 +34,7 @@ type member struct {
 	// The service lease ends at serviceDeadline. It is renewed without a gap until activityDeadline.
 	serviceDeadline, activityDeadline time.Duration
 
-	offersVote, hasFalseFence bool
+	offersVote, hasFalseFence, isDrainForced bool
 	// minLeaseDeadline is the deadline that RenewLease asks for.
 	minLeaseDeadline                         time.Duration
 	isDraining, isLeaving                    bool
@@ -82,6 +82,10 @@ func (m *Machine) SetCapBytes(capBytes int64) {
 func (m *Machine) Submit(request Request) (id uint64) {
 	m.member.lastRequestID++
 	request.ID, request.Incarnation = m.member.lastRequestID, 0
+	if err := checkLabel("reason", request.Cause); err != nil {
+		m.output.Responses = append(m.output.Responses, Response{ID: request.ID, Error: err.Error()})
+		return request.ID
+	}
 	if m.acknowledgeMove(&request) {
 		m.output.Responses = append(m.output.Responses, Response{ID: request.ID, Incarnation: m.acknowledgedPredecessor})
 		return request.ID
@@ -168,7 +172,7 @@ func (m *member) newRenewal(stallDuration time.Duration) *renewal {
 		IsStalled: stallDuration > m.timing.renewal, HasDiskFault: m.getDiskFault() != nil,
 		HasUnsavedState: !m.disk.isClean() && m.getDiskFault() == nil,
 		PauseDuration:   m.pauseDuration,
-		OffersVote:      m.offersVote, HasFalseFence: m.hasFalseFence,
+		OffersVote:      m.offersVote, HasFalseFence: m.hasFalseFence, IsDrainForced: m.isDrainForced,
 		IsEstablished:      m.now-m.joinedTime >= m.timing.heartbeat,
 		FencingNodes:       slices.Sorted(maps.Values(m.runningJobs)),
 		FencedIncarnations: m.fencedIncarnations,

@@ -201,6 +201,8 @@ type renewal struct {
 	IsStalled           bool `json:"stalled,omitempty"` // the event loop is behind
 	HasDiskFault        bool `json:"disk_fault,omitempty"`
 	ReleasesPredecessor bool `json:"releases_predecessor,omitempty"`
+	// IsDrainForced says that the drain must not wait for memory on the other members.
+	IsDrainForced bool `json:"drain_forced,omitempty"`
 	// PauseDuration is detector.Renewal.PauseDuration.
 	PauseDuration time.Duration `json:"pause_duration,omitempty"`
 	// HasUnsavedState says that a working disk is still storing Version.
@@ -314,7 +316,7 @@ func (j *joinRequest) Validate() error {
 	case j.SavedEpoch >= view.MaxEpoch:
 		return fmt.Errorf("saved epoch %d is not below %d", j.SavedEpoch, view.MaxEpoch)
 	}
-	return errors.Join(checkLabel("name", j.Name), checkLabel("rack", j.Rack), checkLabel("site", j.Site), j.Fence.Validate())
+	return errors.Join(checkLabel("name", j.Name), checkLabel("rack", j.Rack), checkLabel("site", j.Site), j.Fence.Validate(), j.Fence.CheckLength())
 }
 
 func (u *update) Validate() error {

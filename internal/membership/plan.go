@@ -149,7 +149,7 @@ func (c *coordinator) planDrains(d *draft) {
 			(isShutdown || s.keepsVote() || replicated.FindVoterOfNode(d.Voters, member.Node) == nil):
 			d.removeMember(*member)
 		case s.deathCause == "" && s.renewal != nil && s.renewal.IsDraining && (!isHeld || s.renewal.IsLeaving):
-			d.FindMember(member.ID).Draining = true
+			c.planDrain(d, member)
 		case s.deathCause == "" && s.renewal != nil && !s.renewal.IsDraining && member.Draining && !isHeld:
 			d.FindMember(member.ID).Draining = false // The drain was canceled.
 		}

@@ -98,22 +98,6 @@ func (c *coordinator) planEndOfRestart(d *draft) {
 	}
 }
 
-// getRestartDeadline returns the time until which member's silence is
-// expected. After a restart of the whole cluster the machines come up one by
-// one, and an agent would turn off those that are still booting.
-func (c *coordinator) getRestartDeadline(member *replicated.Record) time.Duration {
-	if !c.isFromBeforeRestart(member) || member.IsIdle || member.Fence.Method != fence.MethodAgent {
-		return 0
-	}
-	// The seeds send the joiners of a large cluster on at a limited rate.
-	timeout := c.config.RestartTimeout +
-		scaleInterval(3*c.config.FailureTimeout, max(c.startMemberCount, len(c.sessions)))
-	if !c.member.hasContact {
-		return c.startTime + timeout
-	}
-	return c.member.firstContactTime + timeout
-}
-
 // getFenceConfig falls back on the coordinator's post-fence command for a member that has none.
 func (c *coordinator) getFenceConfig(member *replicated.Record) fence.Config {
 	config := *member.Fence

@@ -380,6 +380,7 @@ func (r *replica) applyEntry(entry *raftpb.Entry) {
 	r.storage.State, err = previous.ApplyChange(c)
 	requireSuccess(err)
 	r.changeTimes.recordChange(r.now, c, r.storage.State)
+	r.changeTimes.recordReturns(r.now, previous, c)
 	if len(previous.Voters) > 1 {
 		r.witnessedVersion = c.Version
 	}

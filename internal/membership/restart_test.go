@@ -107,7 +107,7 @@ func TestFullRestartWaitsForSlowMachines(t *testing.T) {
 			s.failf("the booting machine was fenced")
 		}
 		s.startProcess(slow)
-		s.requireBetween("the removal of the missing node", s.measureRemoval(missing), 2*time.Second, 4*time.Second)
+		s.requireBetween("the removal of the missing node", s.measureRemoval(missing), 17*time.Second, 19*time.Second)
 	})
 }
 

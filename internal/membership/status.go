@@ -111,6 +111,9 @@ func (c *coordinator) describeSession(member *replicated.Record, node *wire.Node
 	if s.isGrantExpired(c.now, member.FailureTimeout) && !member.Draining {
 		node.State = wire.NodeSuspended
 	}
+	if s.renewal != nil && s.renewal.IsDraining && !member.Draining {
+		node.Error = s.drainWaitCondition
+	}
 	if c.isOnlyVoter() && c.detector.IsOverdue(member.ID) {
 		node.Error = "the only voter cannot tell this node's failure from its own; if the node is off, see " +
 			"`loftlock fence ack`"

@@ -208,6 +208,13 @@ func (d *Detector) ResetSuspicion(now time.Duration, id view.MemberID) {
 	}
 }
 
+// ClearSuspicion discards the count of a member whose silence is expected, even if it is a suspect already.
+func (d *Detector) ClearSuspicion(now time.Duration, id view.MemberID) {
+	if m := d.byID[id]; m != nil {
+		m.leaseTime, m.restoredAge, m.downtime = d.clock.getTime(now), 0, 0
+	}
+}
+
 // RecordRefusal makes a suspect of a member whose address has refused the coordinator's connection.
 func (d *Detector) RecordRefusal(now time.Duration, id view.MemberID) {
 	if m := d.byID[id]; m != nil && !m.isRefused {

@@ -208,6 +208,9 @@ func (r *Runner) ReleasePredecessor() { r.step((*membership.Machine).ReleasePred
 // Drain asks for a view in which this member is draining.
 func (r *Runner) Drain() { r.step((*membership.Machine).Drain) }
 
+// ForceDrain is Drain, even if the other members lack the memory for this one's groups.
+func (r *Runner) ForceDrain() { r.step((*membership.Machine).ForceDrain) }
+
 // CancelDrain asks for a view in which this member is not draining. It has no effect after Leave.
 func (r *Runner) CancelDrain() { r.step((*membership.Machine).CancelDrain) }
 
