@@ -51,6 +51,8 @@ type Config struct {
 	KeyFile       string        `toml:"key_file"`
 	DataDirectory string        `toml:"data_directory"`
 	MemoryCap     bytesize.Size `toml:"memory_cap"`
+	// QuorumFile is the voters' record on the shared storage, or empty.
+	QuorumFile string `toml:"quorum_file,omitempty"`
 
 	FailureTimeout  time.Duration `toml:"failure_timeout"`
 	DeadlockTimeout time.Duration `toml:"deadlock_timeout"`
@@ -248,6 +250,9 @@ func checkTables(content string) error {
 
 func (c *Config) resolvePaths(directory string) {
 	paths := []*string{&c.KeyFile, &c.DataDirectory, &c.Socket.Path}
+	if c.QuorumFile != "" {
+		paths = append(paths, &c.QuorumFile)
+	}
 	// A program without a slash is searched for in PATH.
 	addProgram := func(program *string) {
 		if strings.Contains(*program, "/") {

@@ -54,6 +54,7 @@ func (c *Config) Normalize() error {
 	return cmp.Or(
 		checkPath("key_file", c.KeyFile),
 		checkPath("data_directory", c.DataDirectory),
+		c.checkQuorumFile(),
 		c.checkSocketPath(),
 		c.normalizeAddresses(),
 		c.normalizeName(),
@@ -78,6 +79,17 @@ func checkPath(key, path string) error {
 			key, path, unix.PathMax-1, unix.NAME_MAX)
 	}
 	return nil
+}
+
+func (c *Config) checkQuorumFile() error {
+	switch {
+	case c.QuorumFile == "":
+		return nil
+	case strings.HasPrefix(filepath.Clean(c.QuorumFile)+"/", filepath.Clean(c.DataDirectory)+"/"):
+		return fmt.Errorf("quorum_file %q is in data_directory, so a restore would include it: choose a path on the shared storage",
+			c.QuorumFile)
+	}
+	return checkPath("quorum_file", c.QuorumFile)
 }
 
 func (c *Config) checkSocketPath() error {

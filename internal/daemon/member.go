@@ -48,6 +48,7 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 			ListSurvivingClients:        d.registry.ListSurvivingClients,
 		},
 		DataDirectory:       d.config.DataDirectory,
+		QuorumFile:          d.config.QuorumFile,
 		ClusterKey:          key[:],
 		Transport:           d.transport,
 		OnView:              func(next *view.View) { d.post(func() { d.applyView(next) }) },

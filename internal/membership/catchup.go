@@ -260,7 +260,7 @@ func (c *catchUp) advance() {
 		c.startReplica(&store.Log{VoterID: c.self.ID})
 		return
 	}
-	if c.findEpochWaitCondition() != "" || c.findConflictWaitCondition() != "" || c.findGenerationWaitCondition() != "" {
+	if c.findQuorumFileWaitCondition() != "" || c.findEpochWaitCondition() != "" || c.findConflictWaitCondition() != "" || c.findGenerationWaitCondition() != "" {
 		return
 	}
 	countsSelf := c.canTrustOwnDisk()

@@ -166,6 +166,19 @@ func TestCloneThatTakesOverTheAddressGetsItsOriginalFenced(t *testing.T) {
 	}
 }
 
+func TestCloneOfAVirtualMachineWaitsForASuccessfulFence(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3}, func(s *simulator) {
+		original := s.hosts[s.seed%4].process
+		s.failingAgents[original.host.node] = true
+		s.takeOverAddress(original.host, original).machine.config.Host.IsVirtual = true
+		if s.runFor(time.Minute); original.isReleased {
+			s.failf("the clone has replaced its original")
+		}
+		clear(s.failingAgents)
+		s.requireReleaseInTime(original)
+	})
+}
+
 func TestCloneOnOtherHardwareHasNoRebootProof(t *testing.T) {
 	for _, voterCount := range []int{1, 3} {
 		runSeeds(t, simOptions{nodeCount: 4, voterCount: voterCount}, func(s *simulator) {

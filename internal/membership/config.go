@@ -50,6 +50,8 @@ type Config struct {
 	// node as the coordinator waits for the next machine before it runs the fence
 	// agents of the missing ones. The default is three times FailureTimeout.
 	RestartTimeout time.Duration
+	// HasQuorumFile says that the caller carries out Output.QuorumReads and Output.QuorumUpdate.
+	HasQuorumFile bool
 	// DisablesDemotion keeps this node, as the coordinator, from demoting any member.
 	DisablesDemotion bool
 	// Fence says how the coordinator fences this node.

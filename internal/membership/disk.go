@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -36,18 +37,24 @@ func (m *Machine) startWrite() {
 		m.wakeAt(d.retryTime)
 		return
 	}
-	d.isWriting, d.startedSerial, d.startTime = true, d.requestedSerial, m.now
-	m.output.Write = &store.State{
+	stored := &store.State{
 		ClusterID: m.clusterID, Node: m.config.Node, Generation: m.generation, EpochOffset: m.epochOffset,
 		Epoch: m.member.savedEpoch, Voters: m.member.voterHints, RetiredVersion: m.retiredVersion,
 		Witness: m.witness, Log: m.exportLog(), Provenance: m.provenance, Claims: m.claims, DiskID: m.diskID,
 		ClaimedTerm: m.claimedTerm, RestoredEpoch: m.restoredEpoch, Host: m.memberHost,
 	}
+	if m.prepareQuorumUpdate(stored) {
+		d.isWriting, d.startedSerial, d.startTime, m.output.Write = true, d.requestedSerial, m.now, stored
+	}
 }
 
 // FinishWrite reports the result of Output.Write. A failed write is retried.
 func (m *Machine) FinishWrite(err error) {
-	d := &m.disk
+	d, update := &m.disk, m.quorumRecord.pendingUpdate
+	if m.quorumRecord.pendingUpdate = nil; update != nil && err == nil {
+		m.output.QuorumUpdate = update
+		return
+	}
 	if err == nil {
 		d.durableSerial = d.startedSerial
 	} else {
@@ -65,5 +72,5 @@ func (m *Machine) getDiskFault() error {
 	if duration := m.now - m.disk.startTime; m.disk.isWriting && duration > m.timing.election {
 		return fmt.Errorf("a write has not finished after %v", duration.Round(time.Millisecond))
 	}
-	return m.disk.lastError
+	return cmp.Or(m.disk.lastError, m.quorumRecord.readError)
 }

@@ -86,7 +86,7 @@ func runRandomFaults(t *testing.T, seed uint64, isFromOneVoter bool, extraFaults
 	if random.IntN(8) == 0 || isFromOneVoter {
 		options.initialVoterCount = 1
 	}
-	options.allowsSuccession = seed >= firstSuccessionSeed
+	options.allowsSuccession, options.hasQuorumFile = seed >= firstSuccessionSeed, seed >= firstQuorumFileSeed
 	f := &faultInjector{simulator: newSimulator(t, options)}
 	f.observeSend = f.injectDiskRollback
 	f.startStoppedHosts()

@@ -48,8 +48,11 @@ var knownIssues = map[string]struct {
 		s.runFor(time.Minute)
 	}},
 	"clone with the same hardware IDs and IP address": {simOptions{nodeCount: 4, voterCount: 3}, "while its clients run", func(s *simulator) {
-		s.failingAgents[4] = true
-		s.takeOverAddress(s.getLastHost(), s.getLastHost().process)
+		for _, host := range s.hosts[1:] { // The clone starts with the rest of the cluster.
+			s.powerOff(host)
+			s.startProcess(host)
+		}
+		s.takeOverAddress(s.hosts[0], s.hosts[0].process).machine.config.Host.IsVirtual = true
 		s.runFor(time.Minute)
 	}},
 	"all disks and clocks restored": {simOptions{nodeCount: 3, voterCount: 3}, forkPattern, func(s *simulator) {

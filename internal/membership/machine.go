@@ -12,6 +12,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/quorumfile"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -25,6 +26,10 @@ type Output struct {
 	Messages []*Message
 	// Write must be stored durably, and be answered with Machine.FinishWrite.
 	Write *store.State
+	// QuorumReads lists the nodes whose records in the quorum file must be passed to Machine.FinishQuorumRead.
+	QuorumReads []uint32
+	// QuorumUpdate must be applied to the quorum file, and be answered with Machine.FinishQuorumUpdate.
+	QuorumUpdate *quorumfile.Update
 	// StartedJobs must each be run and answered with Machine.FinishJob, also
 	// after their Target.Incarnation has appeared in CanceledJobs.
 	StartedJobs  []FenceJob
@@ -59,16 +64,17 @@ type Output struct {
 // Every Machine is a member. It may also be a voter: a restarted one is in
 // catchUp, and then becomes a replica. The leading replica is the coordinator.
 type Machine struct {
-	config      Config
-	timing      timing
-	logger      *slog.Logger
-	random      *rand.Rand
-	now         time.Duration
-	generation  uint32
-	epochOffset uint32
-	output      Output
-	loopback    []*Message
-	disk        diskState
+	config       Config
+	timing       timing
+	logger       *slog.Logger
+	random       *rand.Rand
+	now          time.Duration
+	generation   uint32
+	epochOffset  uint32
+	output       Output
+	loopback     []*Message
+	disk         diskState
+	quorumRecord quorumRecord
 	// runDeadline is the last Output.Deadline.
 	runDeadline time.Duration
 
@@ -159,6 +165,7 @@ func NewMachine(config Config, stored *store.State, seed uint64, now time.Durati
 		logQueries: map[uint32]*Message{}, addresses: map[uint32]string{},
 		voterRoutes: map[uint64]replicated.Peer{}, runningJobs: map[uint64]uint32{}, inheritedJobs: map[uint64]bool{},
 		witness: stored.Witness, witnessQueries: map[replicated.Peer]*Message{}, termLimits: map[uint32]termLimit{},
+		quorumRecord: newQuorumRecord(config.HasQuorumFile, stored),
 		ownAddresses: map[string]bool{config.Address: true},
 		probing:      probing{prober: detector.NewProber(config.FailureTimeout)},
 	}
@@ -269,6 +276,7 @@ func (m *Machine) Run() Output {
 		}
 	}
 	m.superviseInheritedJobs()
+	m.superviseQuorumRecord()
 	m.answerLogQueries()
 	m.answerWitnessQueries()
 	m.startWrite()
@@ -376,7 +384,7 @@ func (m *Machine) adoptGeneration(generation, epochOffset uint32) {
 	m.stopCoordinator()
 	m.epochOffset = epochOffset
 	m.generation, m.replica, m.catchUp, m.idleLog, m.retiredVersion = generation, nil, nil, nil, 0
-	m.witness, m.resumption = store.WitnessRecord{}, resumption{}
+	m.witness, m.resumption, m.quorumRecord.staleLog = store.WitnessRecord{}, resumption{}, nil
 	m.probing = probing{prober: detector.NewProber(m.config.FailureTimeout)}
 	m.claims, m.diskID, m.claimedTerm, m.restoredEpoch = nil, 0, 0, 0
 	clear(m.voterDaemons)

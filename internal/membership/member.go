@@ -150,6 +150,7 @@ func (m *member) newJoinRequest() *joinRequest {
 	pids, _ := m.config.ListSurvivingClients()
 	join.RemovalEpoch, join.HasSurvivingClients = m.removalEpoch, len(pids) > 0
 	join.HasRebooted, join.IsAddressVerified = m.config.HasRebooted || m.memberHost.IsOtherBoot(m.config.Host), m.isAddressVerified
+	join.IsVirtual = m.config.Host.IsVirtual
 	m.offerSuccession(join)
 	if m.isDuplicate || m.memberHost.IsOtherMachine(m.config.Host) {
 		join.Stopped = nil

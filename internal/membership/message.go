@@ -156,6 +156,8 @@ type joinRequest struct {
 	IsAddressVerified bool `json:"address_verified,omitempty"`
 	// HasRebooted says that the node's last member ran under another boot ID.
 	HasRebooted bool `json:"rebooted,omitempty"`
+	// IsVirtual says that a clone of the sender's machine can have its hardware IDs.
+	IsVirtual bool `json:"virtual,omitempty"`
 	// IsReplaceable says that Config.ListReplaceableIncarnations is set, and Replaceable is its result.
 	IsReplaceable bool     `json:"is_replaceable,omitempty"`
 	Replaceable   []uint64 `json:"replaceable,omitempty"`

@@ -51,11 +51,11 @@ func (c *coordinator) mayRunBesideClone(member *replicated.Record, join *pending
 
 // needsAgentAttempt reports whether the agent of member must run once before the reboot that join claims counts.
 // That stops the original of such a clone. A cluster that stays in service without the member's node runs the agent
-// after any slower reboot too.
+// after any slower reboot too. The hardware IDs of a virtual machine confirm no reboot, so there the agent must succeed.
 func (c *coordinator) needsAgentAttempt(member *replicated.Record, join *pendingJoin) bool {
 	s := c.sessions[member.ID]
 	mayHaveRun := s.attemptCount > 0 || member.Stage != replicated.StageAlive && !s.hasDiedInThisTerm && member.Cause != causeQuickReboot
-	return join.Join.HasRebooted && len(member.Fence.Devices) > 0 && !mayHaveRun &&
+	return join.Join.HasRebooted && len(member.Fence.Devices) > 0 && (!mayHaveRun || join.Join.IsVirtual) &&
 		(s.renewal != nil || c.wasInService && !c.isFromBeforeRestart(member)) &&
 		(replicated.FindVoterOfNode(c.getState().Voters, member.Node) == nil || c.hasQuorumWithout(member.Node))
 }

@@ -37,6 +37,7 @@ type simOptions struct {
 	method                 fence.Method
 	hasPostFence, hasDrift bool
 	disablesDemotion       bool
+	hasQuorumFile          bool
 	// allowsSuccession makes the daemons replaceable, as those that are not embedded are.
 	allowsSuccession bool
 	// initialVoterCount defaults to voterCount, and shardCount to 64.
@@ -75,6 +76,7 @@ type simulator struct {
 	// congestion, if set, replaces the random delays of messages.
 	congestion *congestion
 	packets    packetNetwork
+	quorumFile simQuorumFile
 }
 
 // simHost is a machine. It outlives its daemons.
@@ -370,6 +372,7 @@ func (s *simulator) newConfig(p *simProcess) Config {
 	}
 	config.HasRebooted = len(host.processes) > 0 && host.processes[len(host.processes)-1].hasRebooted
 	config.Host = store.Host{BootID: fmt.Sprint(host.bootCount), ProductUUID: cmp.Or(host.productUUID, "original")}
+	config.HasQuorumFile = s.hasQuorumFile
 	config.DisablesDemotion, config.FailureTimeout = s.disablesDemotion, s.failureTimeout
 	for _, seed := range s.hosts[:min(len(s.hosts), simSeedCount)] {
 		config.Seeds = append(config.Seeds, seed.address)
@@ -499,6 +502,7 @@ func (s *simulator) step(p *simProcess, input func(*Machine)) {
 	if output.Write != nil {
 		s.startWrite(p, output.Write)
 	}
+	s.accessQuorumFile(p, &output)
 	for _, job := range output.StartedJobs {
 		s.startJob(p, job)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
@@ -54,6 +55,8 @@ func (m *Machine) DescribeLocalNode(status *Status) {
 	switch {
 	case m.member.hasCoordinator():
 		status.WaitReason = m.member.joinWait
+	case m.findQuorumFileWaitCondition() != "":
+		status.WaitReason = m.findQuorumFileWaitCondition()
 	case m.catchUp != nil:
 		status.WaitReason = m.catchUp.describeWait()
 	case m.generation == 0:
@@ -65,7 +68,7 @@ func (m *Machine) DescribeLocalNode(status *Status) {
 	if m.clusterMismatch != "" && !m.member.hasCoordinator() {
 		status.WaitReason = m.clusterMismatch + "; " + status.WaitReason
 	}
-	if err := m.getDiskFault(); err != nil && status.WaitReason != "" {
+	if err := m.getDiskFault(); err != nil && status.WaitReason != "" && !strings.Contains(status.WaitReason, err.Error()) {
 		status.WaitReason += fmt.Sprintf("; this node's disk fails: %v", err)
 	}
 }

@@ -28,7 +28,7 @@ func (d *Detector) updateMiss(m *memberState, results tally, exceedsReserve bool
 	if !m.isMissed {
 		m.missTime = d.quorumTime
 	}
-	m.isMissed = results.reachedCount > 0 && d.quorumTime >= m.getOutageEnd() &&
+	m.isMissed = results.reachedCount > 0 && !d.isReturning(m) &&
 		(isSilent && (isReachedByHalf || exceedsReserve) || d.IsOverdue(m.ID))
 }
 

@@ -63,6 +63,13 @@ func (m *memberState) getOutageEnd() time.Duration {
 	return max(m.outageEnd, m.pendingOutageEnd)
 }
 
+// isReturning reports whether the suspect m may still be reconnecting after an outage. While others of its group
+// get through to the coordinator, an election would only make all of them start again.
+func (d *Detector) isReturning(m *memberState) bool {
+	outageEnd := m.getOutageEnd()
+	return d.quorumTime < outageEnd || d.quorumTime < min(d.returnDeadline, outageEnd+d.timing.timeout)
+}
+
 // excludeOutages returns the part of each of results, from the Prober on node, that follows the last outages of that
 // node and of the target.
 func (d *Detector) excludeOutages(quorumTime time.Duration, node uint32, results []Result) map[view.MemberID]*Result {

@@ -15,6 +15,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/quorumfile"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/transport"
@@ -39,6 +40,8 @@ type Options struct {
 	// DataDirectory holds the file FileName. It is not used if Storage is set.
 	DataDirectory string
 	Storage       store.Storage
+	// QuorumFile is the path of the voters' record on the shared storage, or empty.
+	QuorumFile string
 	// ClusterKey protects the fence credentials in that file.
 	ClusterKey []byte
 	// Now is a monotonic clock that counts suspend time. The default is boottime.Now.
@@ -65,6 +68,7 @@ type Options struct {
 type Runner struct {
 	config      Options
 	messenger   *transport.Messenger
+	quorumFile  *quorumfile.File
 	clusterSize atomic.Int64
 	// stopped ends with Close. tasks counts the disk write and the fence jobs.
 	stopped  context.Context
@@ -112,6 +116,7 @@ func Start(config Options) (*Runner, error) {
 		r.config.Logger.Error("starting without the stored state; the node catches up from the voters", "error", err)
 		r.loadError, err = err, nil
 	}
+	r.config.HasQuorumFile, r.quorumFile = config.QuorumFile != "", quorumfile.New(config.QuorumFile, config.FailureTimeout)
 	r.config.Host = store.IdentifyHost("/sys")
 	r.config.IsBlockedLocally = r.config.Transport.IsBlockedLocally
 	r.config.ExamineHandshakes = r.config.Transport.ExamineHandshakes
@@ -378,6 +383,7 @@ func (r *Runner) step(input func(*membership.Machine)) {
 			r.step(func(m *membership.Machine) { m.FinishWrite(err) })
 		})
 	}
+	r.accessQuorumFile(&output)
 	for _, job := range output.StartedJobs {
 		r.startJob(job)
 	}
@@ -390,6 +396,21 @@ func (r *Runner) step(input func(*membership.Machine)) {
 	if output.Deadline != r.deadline {
 		r.deadline = output.Deadline
 		r.timer.Reset(output.Deadline - now)
+	}
+}
+
+func (r *Runner) accessQuorumFile(output *membership.Output) {
+	if nodes := output.QuorumReads; len(nodes) > 0 {
+		r.tasks.Go(func() {
+			records, err := r.quorumFile.ReadRecords(r.stopped, nodes)
+			r.step(func(m *membership.Machine) { m.FinishQuorumRead(records, err) })
+		})
+	}
+	if update := output.QuorumUpdate; update != nil {
+		r.tasks.Go(func() {
+			err := r.quorumFile.WriteRecord(r.stopped, *update)
+			r.step(func(m *membership.Machine) { m.FinishQuorumUpdate(err) })
+		})
 	}
 }
 

@@ -14,7 +14,15 @@ type Host struct {
 	ProductUUID string `json:"product_uuid,omitempty"`
 	// MACAddresses has the permanent addresses of the network devices.
 	MACAddresses []string `json:"mac_addresses,omitempty"`
+	// IsVirtual says that the machine has a hypervisor, which can give a clone the same IDs.
+	IsVirtual bool `json:"-"`
 }
+
+// hypervisorFeature is X86_FEATURE_HYPERVISOR in the list of a processor's modalias.
+const hypervisorFeature = ",009F"
+
+// hypervisorVendors identify virtual machines on other architectures.
+var hypervisorVendors = []string{"QEMU", "VMware, Inc.", "Amazon EC2", "Google", "Microsoft Corporation"}
 
 // IdentifyHost describes this machine from the sysfs at sysfsPath.
 func IdentifyHost(sysfsPath string) Host {
@@ -24,6 +32,8 @@ func IdentifyHost(sysfsPath string) Host {
 		return strings.TrimSpace(string(content))
 	}
 	host := Host{BootID: readValue(bootIDPath), ProductUUID: readValue(sysfsPath, "class/dmi/id/product_uuid")}
+	host.IsVirtual = strings.Contains(readValue(sysfsPath, "devices/system/cpu/modalias"), hypervisorFeature) ||
+		readValue(sysfsPath, "hypervisor/type") != "" || slices.Contains(hypervisorVendors, readValue(sysfsPath, "class/dmi/id/sys_vendor"))
 	devicePaths, _ := filepath.Glob(filepath.Join(sysfsPath, "class/net/*/device")) // The pattern is valid.
 	for _, devicePath := range devicePaths {
 		directory := filepath.Dir(devicePath)

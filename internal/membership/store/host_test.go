@@ -25,6 +25,27 @@ func TestIdentifyHostReadsOnlyPermanentAddressesOfDevices(t *testing.T) {
 	}
 }
 
+func TestIdentifyHostRecognizesAHypervisor(t *testing.T) {
+	for _, test := range []struct {
+		path, content string
+		expected      bool
+	}{
+		{"devices/system/cpu/modalias", "cpu:type:x86,ven0000fam0006mod009F:feature:,0000,009E,009F,00C0", true},
+		{"devices/system/cpu/modalias", "cpu:type:x86,ven0000fam0006mod009F:feature:,0000,009E,00C0", false},
+		{"hypervisor/type", "xen", true},
+		{"class/dmi/id/sys_vendor", "QEMU", true},
+		{"class/dmi/id/sys_vendor", "Supermicro", false},
+	} {
+		sysfsPath := t.TempDir()
+		if err := os.CopyFS(sysfsPath, fstest.MapFS{test.path: {Data: []byte(test.content + "\n")}}); err != nil {
+			t.Fatal(err)
+		}
+		if isVirtual := IdentifyHost(sysfsPath).IsVirtual; isVirtual != test.expected {
+			t.Errorf("IsVirtual = %t with %q in %s", isVirtual, test.content, test.path)
+		}
+	}
+}
+
 func TestIsOtherMachine(t *testing.T) {
 	original := Host{BootID: "1", ProductUUID: "uuid", MACAddresses: []string{"a", "b"}}
 	for _, test := range []struct {

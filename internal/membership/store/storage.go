@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/quorumfile"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
@@ -31,6 +32,8 @@ type State struct {
 	RestoredEpoch uint32 `json:"restored_epoch,omitempty"`
 	// Host is that of the last daemon that has joined.
 	Host Host `json:"host,omitzero"`
+	// QuorumMarks ties this state to the node's record in the quorum file.
+	QuorumMarks quorumfile.Marks `json:"quorum_marks,omitzero"`
 	// Log is nil on a node that is not a voter and has not recently been one.
 	Log *Log `json:"log,omitempty"`
 
