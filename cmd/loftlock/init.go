@@ -24,6 +24,7 @@ type initFlags struct {
 	directory, templatePath string
 	fenceMethod, fenceAgent string
 	fenceParameters         []string
+	quorumFile              string
 	memoryCap               bytesize.Size
 	isAdd, isInPlace        bool
 	options                 provision.Options
@@ -39,7 +40,8 @@ directory per node. Nodes are numbered in order, and the first ones are the vote
 
 In fence parameters, {name}, {host} and {node} stand for each node's name, host
 and number. Put passwords and any other settings in a --template file.`,
-		Example: `  loftlock init --fence-agent fence_ipmilan --fence-parameter 'ip={name}-bmc' render{01..96}
+		Example: `  loftlock init --fence-agent fence_ipmilan --fence-parameter 'ip={name}-bmc' \
+    --quorum-file /mnt/show/.loftlock/quorum render{01..96}
   loftlock init --add render97
   loftlock init --in-place --fence lease a=127.0.0.1:7001 b=127.0.0.1:7002 c=127.0.0.1:7003`,
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -63,6 +65,8 @@ and number. Put passwords and any other settings in a --template file.`,
 	flags.StringVar(&values.fenceAgent, "fence-agent", "", "ClusterLabs fence agent `PROGRAM`; implies --fence agent")
 	flags.StringArrayVar(&values.fenceParameters, "fence-parameter", nil,
 		"`KEY=VALUE` for --fence-agent; may be repeated")
+	flags.StringVar(&values.quorumFile, "quorum-file", "",
+		"`PATH` of the voters' record, in an existing directory on the shared storage")
 	flags.Var(&values.memoryCap, "memory-cap", "lock memory of each node")
 	flags.BoolVar(&values.isInPlace, "in-place", false,
 		"keep each node's data and socket in its directory, and turn metrics off")
@@ -100,6 +104,11 @@ func (f *initFlags) buildTemplate(flags *pflag.FlagSet) (template *config.Config
 	}
 	if flags.Changed("memory-cap") {
 		template.MemoryCap = f.memoryCap
+	}
+	if f.quorumFile != "" {
+		if template.QuorumFile, err = filepath.Abs(f.quorumFile); err != nil {
+			return nil, err
+		}
 	}
 	if f.isInPlace {
 		template.DataDirectory, template.Socket.Path, template.Metrics.Listen = provision.DataDirectoryName,
@@ -148,6 +157,10 @@ func printInitResult(output io.Writer, nodes []provision.Node) error {
 		fmt.Fprintf(table, "\nNode %d is the only voter. While it is stopped or down, no node grants a lock, and\n"+
 			"`loftlock fence ack` cannot replace it. Three nodes with three voters tolerate a failure.\n",
 			first.Config.Node)
+	}
+	if first.IsVoter && first.Config.QuorumFile == "" {
+		fmt.Fprintln(table, "\nNo quorum file is set. Give --quorum-file a path on the shared storage, so that a voter's\n"+
+			"restored snapshot is detected, and a majority of the voters can start after a power loss.")
 	}
 	if !filepath.IsAbs(first.Config.DataDirectory) {
 		fmt.Fprintf(table, "\nStart each node like this:\n  loftlock serve --config %s\n",

@@ -16,6 +16,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/quorumfile"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 	"github.com/lofthouse-pictures/loftlock/internal/transport"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -49,6 +50,7 @@ func CheckHost(ctx context.Context, settings *config.Config, logger *slog.Logger
 		return err
 	}
 	warnAboutDescriptorLimit(settings, logger)
+	warnAboutQuorumFile(ctx, settings, logger)
 	prepared, err := fence.Prepare(ctx, settings.Fence.GetConfig(), settings.GetFenceTarget())
 	if err != nil {
 		return err
@@ -60,6 +62,16 @@ func CheckHost(ctx context.Context, settings *config.Config, logger *slog.Logger
 		return err
 	}
 	return checkRunningDaemon(ctx, settings, key, logger)
+}
+
+// warnAboutQuorumFile is no error, since a node that cannot use the file is still a member.
+func warnAboutQuorumFile(ctx context.Context, settings *config.Config, logger *slog.Logger) {
+	if settings.QuorumFile == "" || settings.Role == view.RoleWorker {
+		return
+	}
+	if _, err := quorumfile.New(settings.QuorumFile, remoteAnswerTimeout, false).ReadRecords(ctx, []uint32{settings.Node}); err != nil {
+		logger.Warn("this node cannot vote without the quorum file, which a voter creates at its first start with it", "error", err)
+	}
 }
 
 // checkRunningDaemon makes a peer's handshake with the daemon on the node's socket, if there is one.

@@ -141,9 +141,9 @@ func (m *Machine) prepareQuorumUpdate(stored *store.State) bool {
 			return false
 		}
 		q.marks = q.marks.Advance(m.config.Incarnation, q.confirmed)
+		q.marks.IsVerified = m.provenance >= store.ProvenanceClosed
 		record := quorumfile.Record{
 			Mark: q.marks.Written, ClusterID: m.clusterID, Generation: m.generation, Epoch: stored.Epoch,
-			IsVerified: m.provenance >= store.ProvenanceClosed,
 		}
 		headers, err := stored.Log.ListHeaders()
 		requireSuccess(err) // The log was validated when it was decoded.

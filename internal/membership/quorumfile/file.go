@@ -41,18 +41,21 @@ func (u Update) Check(present Record) error {
 	return nil
 }
 
-// File accesses a quorum file, which it never creates: a missing file may be on storage that is not mounted.
-// Each call returns within the timeout, even if the storage hangs. It is safe for concurrent use.
+// File accesses a quorum file. Each call returns within the timeout, even if the storage hangs.
+// It is safe for concurrent use.
 type File struct {
 	path    string
 	timeout time.Duration
 	// busy has an element while an access runs, so that no write overtakes one that hangs.
 	busy chan struct{}
+	// mayCreate is guarded by busy.
+	mayCreate bool
 }
 
-// New returns the File at path, and does not access it.
-func New(path string, timeout time.Duration) *File {
-	return &File{path: path, timeout: timeout, busy: make(chan struct{}, 1)}
+// New returns the File at path, and does not access it. With mayCreate, the first access creates a missing file.
+// That suits only a voter that has never had a record, since the storage may just not be mounted.
+func New(path string, timeout time.Duration, mayCreate bool) *File {
+	return &File{path: path, timeout: timeout, busy: make(chan struct{}, 1), mayCreate: mayCreate}
 }
 
 // ReadRecords returns the record of each of nodes, which is the zero Record if it has none.
@@ -107,7 +110,7 @@ func (f *File) access(ctx context.Context, use func(file *os.File, block []byte)
 	case f.busy <- struct{}{}:
 		go func() {
 			defer func() { <-f.busy }()
-			results <- useFile(f.path, use)
+			results <- f.useFile(use)
 		}()
 	case <-ctx.Done():
 	}
@@ -122,17 +125,22 @@ func (f *File) access(ctx context.Context, use func(file *os.File, block []byte)
 	return nil
 }
 
-// useFile opens path anew, which makes an NFS client see a replaced file, and bypasses the page cache where it can.
-func useFile(path string, use func(file *os.File, block []byte) error) (err error) {
-	file, err := os.OpenFile(path, os.O_RDWR|unix.O_DIRECT, 0)
+// useFile opens the file anew, which makes an NFS client see a replacement, and bypasses the page cache where it can.
+func (f *File) useFile(use func(file *os.File, block []byte) error) (err error) {
+	flags := os.O_RDWR
+	if f.mayCreate {
+		flags |= os.O_CREATE
+	}
+	file, err := os.OpenFile(f.path, flags|unix.O_DIRECT, 0o600)
 	if errors.Is(err, unix.EINVAL) {
-		file, err = os.OpenFile(path, os.O_RDWR, 0)
+		file, err = os.OpenFile(f.path, flags, 0o600)
 	}
 	if errors.Is(err, os.ErrNotExist) {
-		return errors.New("it does not exist: mount its storage or, for a new cluster, create it as an empty file")
+		return errors.New("it does not exist: mount its storage or, only if it is lost for good, create an empty file")
 	} else if err != nil {
 		return err
 	}
+	f.mayCreate = false
 	defer func() { err = errors.Join(err, file.Close()) }()
 	if info, err := file.Stat(); err != nil {
 		return err

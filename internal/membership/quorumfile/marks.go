@@ -22,6 +22,8 @@ type Mark struct {
 type Marks struct {
 	Confirmed Mark `json:"confirmed"`
 	Written   Mark `json:"written"`
+	// IsVerified says that the disk was known to be current at that write.
+	IsVerified bool `json:"verified,omitempty"`
 }
 
 // Record is one voter's entry in the file.
@@ -31,8 +33,6 @@ type Record struct {
 	Generation uint32 `json:"generation"`
 	// Epoch is the highest one on the disk.
 	Epoch uint32 `json:"epoch"`
-	// IsVerified says that the disk was known to be current at this write.
-	IsVerified bool `json:"verified,omitempty"`
 }
 
 // Verdict is what a Record shows about a disk.
@@ -55,7 +55,7 @@ func (m Marks) Compare(generation uint32, record Record) Verdict {
 		return VerdictUnknown
 	case record.Mark != m.Confirmed && !isUnconfirmed:
 		return VerdictStale
-	case record.IsVerified:
+	case m.IsVerified:
 		return VerdictCurrent
 	}
 	return VerdictUnknown

@@ -116,7 +116,9 @@ func Start(config Options) (*Runner, error) {
 		r.config.Logger.Error("starting without the stored state; the node catches up from the voters", "error", err)
 		r.loadError, err = err, nil
 	}
-	r.config.HasQuorumFile, r.quorumFile = config.QuorumFile != "", quorumfile.New(config.QuorumFile, config.FailureTimeout)
+	isFirstUse := stored != nil && stored.Log != nil && stored.QuorumMarks.Written.Incarnation == 0
+	r.config.HasQuorumFile = config.QuorumFile != ""
+	r.quorumFile = quorumfile.New(config.QuorumFile, config.FailureTimeout, isFirstUse)
 	r.config.Host = store.IdentifyHost("/sys")
 	r.config.IsBlockedLocally = r.config.Transport.IsBlockedLocally
 	r.config.ExamineHandshakes = r.config.Transport.ExamineHandshakes
