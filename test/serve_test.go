@@ -102,6 +102,21 @@ func TestServeCheckFindsWhatTheHostLacks(t *testing.T) {
 	}
 }
 
+func TestInitAsksForAQuorumFile(t *testing.T) {
+	t.Parallel()
+	const request = "No quorum file is set"
+	if output := requireCommand(t, "init", "--dir", t.TempDir(), "--fence", "lease", "only"); !strings.Contains(output, request) {
+		t.Errorf("init printed %q, expected %q in it", output, request)
+	}
+	directory := t.TempDir()
+	output := requireCommand(t, "init", "--dir", directory, "--fence", "lease", "--quorum-file", "/mnt/show/quorum", "only")
+	settings, err := os.ReadFile(filepath.Join(directory, "only", "loftlock.toml"))
+	if err != nil || !strings.Contains(string(settings), `quorum_file = "/mnt/show/quorum"`) || strings.Contains(output, request) {
+		t.Errorf("init printed %q and wrote %q, %v, expected quorum_file and no request for it", output, settings, err)
+	}
+	requireFailure(t, "is in data_directory", "init", "--dir", t.TempDir(), "--fence", "lease", "--quorum-file", "/var/lib/loftlock/quorum", "only")
+}
+
 func TestServeStartsWithoutQuorum(t *testing.T) {
 	t.Parallel()
 	directory, templatePath := filepath.Join(t.TempDir(), "cluster"), filepath.Join(t.TempDir(), "settings.toml")
