@@ -64,6 +64,9 @@ type Config struct {
 	// the data that the lock protects. It runs on its own goroutine and may block.
 	// The loss of the connection is no revocation: see [loftlock.Client.Done].
 	OnRevoke func(entry *Entry, reason Reason)
+	// OnPinsBlock, if set, is called when [Entry.IsBlocking] becomes true while the
+	// entry has pins. It runs on its own goroutine.
+	OnPinsBlock func(entry *Entry)
 }
 
 // Cache retains the locks of one client. It is safe for concurrent use.

@@ -40,6 +40,9 @@ type Entry struct {
 	// isReferenced is set by each pin, and cleared by the eviction.
 	isReferenced atomic.Bool
 
+	// isBlocking is written under the mutex.
+	isBlocking atomic.Bool
+
 	// mutex guards the fields below. The unexported methods need it unless they lock it.
 	mutex        sync.Mutex
 	lock         *loftlock.Lock // nil before stateHeld; constant while there is a pin
@@ -69,6 +72,9 @@ func (e *Entry) Mode() loftlock.Mode {
 	}
 	return e.lock.Mode()
 }
+
+// IsBlocking reports whether the entry's present lock has blocked a waiting request.
+func (e *Entry) IsBlocking() bool { return e.isBlocking.Load() }
 
 // Prefetch sends a try-lock for mode, unless the entry has a lock or a request. It
 // does not wait, pins nothing and ignores a failure. Calls between
@@ -115,6 +121,7 @@ func (e *Entry) advanceState() {
 	if e.state == stateRevoked && e.getPinnedMode() == loftlock.NoMode {
 		e.cache.releaseLock(e.lock)
 		e.lock, e.state, e.isConverting = nil, stateUnlocked, false
+		e.isBlocking.Store(false)
 	}
 	if e.state == stateUnlocked && len(e.waiters) > 0 {
 		e.sendRequest(e.selectMode(), loftlock.Option{})
@@ -211,9 +218,14 @@ func (e *Entry) finishConversion(result loftlock.Result) {
 func (e *Entry) revokeLock(lock *loftlock.Lock, reason Reason) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.lock == lock {
-		e.startRevocation(reason)
-		e.advanceState()
+	if e.lock != lock {
+		return
+	}
+	becomesBlocking := reason == ReasonBlocking && !e.isBlocking.Swap(true)
+	e.startRevocation(reason)
+	e.advanceState()
+	if onPinsBlock := e.cache.config.OnPinsBlock; becomesBlocking && e.state == stateDraining && onPinsBlock != nil {
+		go onPinsBlock(e)
 	}
 }
 

@@ -166,6 +166,19 @@ func TestRevocationWaitsForPinsAndCallback(t *testing.T) {
 	}
 }
 
+func TestBlockingIsReportedDuringAnotherRevocation(t *testing.T) {
+	blocked := make(chan *lockcache.Entry)
+	f := newFixture(t, lockcache.Config{OnPinsBlock: func(entry *lockcache.Entry) { blocked <- entry }})
+	pin := f.pinNewLock(loftlock.PR)
+	f.entry.Release()
+	requireEqual(t, "IsBlocking after Release", f.entry.IsBlocking(), false)
+	f.SendEvents(wire.Event{Type: wire.EventBlocking, Handle: testHandle, Mode: resource.EX})
+	requireEqual(t, "IsBlocking in OnPinsBlock", (<-blocked).IsBlocking(), true)
+	pin.Unpin()
+	f.ExpectRequest(wire.RequestUnlock)
+	requireEqual(t, "IsBlocking after the release", f.entry.IsBlocking(), false)
+}
+
 func TestUpgradeConvertsOrRequestsAgain(t *testing.T) {
 	f := newFixture(t, lockcache.Config{})
 	f.pinNewLock(loftlock.CR).Unpin()

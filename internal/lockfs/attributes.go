@@ -170,6 +170,13 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		if in.Valid&fuse.FATTR_FH != 0 && target.isWriteRollback(from, size) {
 			return unix.EINTR // The kernel ignores it.
 		}
+		if in.Valid&fuse.FATTR_FH == 0 { // truncate(2) also fails for a running program.
+			pin, err := fs.uses.pinOpenLock(from, claimOpen(target, true))
+			if err != nil {
+				return err
+			}
+			defer fs.uses.unpin(pin)
+		}
 		return fs.truncateFile(from, target, call, size, func() error {
 			if err := fs.changeAttributes(target, in); err != nil {
 				return err

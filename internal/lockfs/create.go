@@ -44,7 +44,7 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 		if err != nil {
 			closeDescriptor(c.descriptor)
 			if c.opened != nil {
-				c.opened.pins.unpinAll()
+				fs.uses.unpin(c.opened.pin)
 			}
 			return err
 		}

@@ -38,6 +38,7 @@ type fileSystem struct {
 	entries   entryCache
 	moves     moveTracker
 	hidden    hiddenFiles
+	uses      useTable
 	gate      gate
 	handover  handoverListener
 	// lostLocks has the records that earlier mounts have left.

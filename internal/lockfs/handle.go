@@ -22,10 +22,11 @@ const (
 // handle is an open file or directory. It has a reference to its node, and a
 // file's handle pins an open lock.
 type handle struct {
-	node       *node
-	descriptor int
-	accessMode uint32
-	pins       pinSet
+	node        *node
+	descriptor  int
+	accessMode  uint32
+	isExecution bool
+	pin         openPin
 	// threadID has opened the file.
 	threadID uint32
 	// copiedTime is set if descriptor is a copy of a program, which had that modification time.
@@ -76,7 +77,7 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 			return err
 		}
 		if err := fs.openSourceFile(from, opened, in); err != nil {
-			opened.pins.unpinAll()
+			fs.uses.unpin(opened.pin)
 			return err
 		}
 		return fs.finishOpen(from, opened, in.Flags, out)
@@ -91,13 +92,14 @@ func (fs *fileSystem) reopenFile(target *node, flags uint32) (int, error) {
 func (fs *fileSystem) startOpen(from caller, target *node, flags uint32) (opened *handle, err error) {
 	opened = &handle{
 		node: target, descriptor: noDescriptor, accessMode: flags & unix.O_ACCMODE, threadID: from.threadID,
+		isExecution: flags&executionFlag != 0,
 	}
-	openClaim, dataClaim := claimOpen(target, opened.isWritable()), claimData(target, loftlock.PR)
+	openClaim, dataClaim := claimHandle(opened), claimData(target, loftlock.PR)
 	if opened.accessMode == unix.O_WRONLY {
 		dataClaim.mode = loftlock.EX
 	}
 	fs.requestLocks([]claim{dataClaim, openClaim}, (*lockcache.Entry).Request)
-	opened.pins, err = fs.pinLocks(from, openClaim)
+	opened.pin, err = fs.uses.pinOpenLock(from, openClaim)
 	return opened, err
 }
 
@@ -154,7 +156,7 @@ func (fs *fileSystem) releaseHandle(id uint64) {
 	fs.closeData(opened)
 	fs.mutex.Unlock()
 	closeDescriptor(opened.descriptor)
-	opened.pins.unpinAll()
+	fs.uses.unpin(opened.pin)
 	fs.dropReference(opened.node)
 }
 

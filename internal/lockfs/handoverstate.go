@@ -18,6 +18,9 @@ import (
 // includes the names and modes of the locks.
 const handoverVersion = 1
 
+// savedSlotCount omits executionSlot, which the handles restore.
+const savedSlotCount = nameSlot + 1
+
 // descriptorIndex selects one of the descriptors that come with a mountState, or is noDescriptor.
 type descriptorIndex int
 
@@ -74,8 +77,8 @@ type savedNode struct {
 	// Watcher is the user of the directory's watch, if it has one.
 	Watcher *savedCredentials
 
-	Modes             [slotCount]loftlock.Mode
-	ConflictDeadlines [slotCount]time.Duration
+	Modes             [savedSlotCount]loftlock.Mode
+	ConflictDeadlines [savedSlotCount]time.Duration
 	HasAttributes     [writeSlot + 1]bool
 	HasPages          bool
 	HoleBytes         int64
@@ -124,6 +127,7 @@ type savedHandle struct {
 	ID, NodeID           uint64
 	Descriptor           descriptorIndex
 	AccessMode, ThreadID uint32
+	IsExecution          bool
 	CopiedTime           *unix.StatxTimestamp
 	WritebackStatus      fuse.Status
 }

@@ -140,7 +140,7 @@ func (h *hiddenFiles) closeIfUnused(target *node) (isClosed bool) {
 // only cached also causes that error, and is then released.
 func (h *hiddenFiles) runIfClosed(target *node, operation func() error) error {
 	start := time.Now()
-	for _, index := range []slot{openReadSlot, openWriteSlot} {
+	for _, index := range []slot{openReadSlot, openWriteSlot, executionSlot} {
 		own := h.fs.getLock(lockKey{target, index})
 		for own.Release(); own.Mode() != loftlock.NoMode && time.Since(start) < lookupLockTimeout; {
 			time.Sleep(replyPollInterval)

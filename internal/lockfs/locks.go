@@ -25,6 +25,8 @@ const (
 	openWriteSlot
 	// nameSlot covers the directory entries that lead to the node. The name locks of all nodes precede the other slots.
 	nameSlot
+	// executionSlot is the open lock of a running program, which conflicts with that of a writer.
+	executionSlot
 	slotCount
 )
 
@@ -62,7 +64,7 @@ func (fs *fileSystem) getLock(key lockKey) *lockcache.Entry {
 		family = nameFamily
 	}
 	kind := [slotCount]loftlock.Kind{loftlock.Meta, loftlock.Write, loftlock.Open, loftlock.Open,
-		loftlock.Meta}[key.slot]
+		loftlock.Meta, loftlock.Open}[key.slot]
 	pointer.CompareAndSwap(nil, fs.locks.NewEntry(fs.getResource(family, key.node, kind), key))
 	return pointer.Load()
 }
@@ -97,6 +99,14 @@ func claimOpen(target *node, isWritable bool) claim {
 		return claim{lockKey{target, openWriteSlot}, loftlock.CW, lockcache.PriorityReentrant}
 	}
 	return claim{lockKey{target, openReadSlot}, loftlock.CR, lockcache.PriorityReentrant}
+}
+
+// claimHandle returns the open lock of opened.
+func claimHandle(opened *handle) claim {
+	if opened.isExecution {
+		return claim{lockKey{opened.node, executionSlot}, loftlock.PR, lockcache.PriorityReentrant}
+	}
+	return claimOpen(opened.node, opened.isWritable())
 }
 
 func compareClaims(a, b claim) int {

@@ -95,7 +95,8 @@ func (r *tableRestorer) restoreNode(saved *savedNode) {
 	}
 	target.location.entry, target.location.isUncertain = cachedEntry{saved.Entry.ParentID, saved.Entry.Name}, saved.IsUncertain
 	cache := &target.cache
-	cache.conflictDeadlines, cache.hasAttributes, cache.hasPages = saved.ConflictDeadlines, saved.HasAttributes, saved.HasPages
+	cache.hasAttributes, cache.hasPages = saved.HasAttributes, saved.HasPages
+	copy(cache.conflictDeadlines[:], saved.ConflictDeadlines[:])
 	cache.holeBytes.Store(saved.HoleBytes)
 	for _, read := range saved.RecentReads {
 		cache.recentReads = append(cache.recentReads, byteRange{read[0], read[1]})
@@ -173,18 +174,18 @@ func (r *tableRestorer) restoreHandle(saved savedHandle) error {
 	fs, target := r.fs, r.nodes[saved.NodeID]
 	opened := &handle{
 		node: target, descriptor: r.getDescriptor(saved.Descriptor), accessMode: saved.AccessMode, threadID: saved.ThreadID,
-		copiedTime: saved.CopiedTime, writebackStatus: saved.WritebackStatus,
+		isExecution: saved.IsExecution, copiedTime: saved.CopiedTime, writebackStatus: saved.WritebackStatus,
 	}
 	fs.insertHandle(saved.ID, opened)
 	if target.isDirectory() {
 		return nil
 	}
-	required := claimOpen(target, opened.isWritable())
+	required := claimHandle(opened)
 	pin, err := fs.getLock(required.lockKey).Pin(fs.lifetime, required.mode)
 	if err != nil {
 		return err
 	}
-	opened.pins = pinSet{pin}
+	opened.pin = fs.uses.addPin(pin, required.lockKey)
 	return fs.registerData(opened)
 }
 

@@ -46,7 +46,7 @@ func (f *frozenMount) saveTables() error {
 	}
 	for id, opened := range fs.handles {
 		state.Handles = append(state.Handles, savedHandle{
-			id, opened.node.id, f.addDescriptor(opened.descriptor), opened.accessMode, opened.threadID, opened.copiedTime,
+			id, opened.node.id, f.addDescriptor(opened.descriptor), opened.accessMode, opened.threadID, opened.isExecution, opened.copiedTime,
 			opened.writebackStatus,
 		})
 	}
@@ -106,10 +106,10 @@ func (s *tableSaver) saveNode(target *node) savedNode {
 		IsMoving:          target.location.version != target.location.settledVersion,
 		IsUncertain:       target.location.isUncertain || target.location.pendingMove != nil,
 		Entry:             savedName{target.location.entry.parentID, target.location.entry.name},
-		ConflictDeadlines: target.cache.conflictDeadlines, HasAttributes: target.cache.hasAttributes,
+		ConflictDeadlines: [savedSlotCount]time.Duration(target.cache.conflictDeadlines[:]), HasAttributes: target.cache.hasAttributes,
 		HasPages: target.cache.hasPages, HoleBytes: target.cache.holeBytes.Load(), Size: saveSize(target),
 	}
-	for index := range target.locks {
+	for index := range saved.Modes {
 		if entry := target.locks[index].Load(); entry != nil {
 			saved.Modes[index] = entry.Mode()
 		}

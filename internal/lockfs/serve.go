@@ -276,6 +276,10 @@ func (fs *fileSystem) setClient(client *loftlock.Client) {
 		MaxLockCount:         -1, // dropReference evicts whole nodes.
 		Options:              []loftlock.Option{loftlock.AllowDelegation()},
 		AllowConflictingPins: true,
+		OnPinsBlock: func(entry *lockcache.Entry) {
+			key, _ := entry.Data().(lockKey)
+			fs.uses.updateMarker(key)
+		},
 		OnRevoke: func(entry *lockcache.Entry, reason lockcache.Reason) {
 			fs.gate.runTask(func() { fs.handleRevocation(entry, reason) })
 		},
@@ -422,6 +426,7 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 	fs.entries.fs, fs.hidden.fs, fs.moves.fs, fs.moves.mountpoint = fs, fs, fs, options.Mountpoint
 	fs.handover.settings = mountSettings{handoverVersion, options.Source, fs.lockspace, socketPath, options.AllowOther}
 	fs.advisory.interrupted = interruptedCalls{byKey: map[callKey]*interruptedCall{}, reservations: map[*reservation]*node{}}
+	fs.uses.fs, fs.uses.uses = fs, map[lockKey]*fileUse{}
 	fs.handover.successors = make(chan handoverSocket)
 	return fs, nil
 }
