@@ -33,10 +33,28 @@ type sizeRecord struct {
 	replacedTime time.Time
 	// hadRequest says that a change was unanswered at that time.
 	hadRequest bool
-	// lockHolder is set if a call without a request had the kernel's lock of the inode at that time.
-	lockHolder *backgroundCall
+	lockHolder lockHolder
 	// laterThreadIDs have sent another request since then.
 	laterThreadIDs []uint32
+}
+
+// lockHolder is a call without a request that had the kernel's lock of the inode when a size was replaced.
+type lockHolder struct {
+	// barrier is blocked until that call ends.
+	barrier *backgroundCall
+	// isAssumed replaces barrier on a kernel that has none, until the next write's request.
+	isAssumed bool
+}
+
+func (h lockHolder) mayBeRunning() bool { return h.isAssumed || h.barrier.isBlocked() }
+
+// endAssumedHolders notes that no earlier call can still hold the kernel's lock of the inode.
+func (h *sizeHistory) endAssumedHolders() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for index := range h.records {
+		h.records[index].lockHolder.isAssumed = false
+	}
 }
 
 func (r sizeRecord) isReplaced() bool { return !r.replacedTime.IsZero() }
@@ -50,22 +68,22 @@ func (h *sizeHistory) addSize(size uint64) {
 }
 
 // confirmSize notes that the kernel has size.
-func (h *sizeHistory) confirmSize(size uint64, hasRequest func() bool, probeLock func() *backgroundCall) {
+func (h *sizeHistory) confirmSize(size uint64, hasRequest func() bool, probeLock func() lockHolder) {
 	isOutdated := func(record sizeRecord) bool { return record.size != size && !record.isReplaced() }
 	if !h.hasRecord(isOutdated) {
 		return
 	}
-	var lockHolder *backgroundCall
+	var holder lockHolder
 	hadRequest := hasRequest()
 	if !hadRequest {
-		lockHolder = probeLock()
+		holder = probeLock()
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for index, record := range h.records {
 		if isOutdated(record) {
 			h.records[index].replacedTime, h.records[index].hadRequest = time.Now(), hadRequest
-			h.records[index].lockHolder = lockHolder
+			h.records[index].lockHolder = holder
 		}
 	}
 }
@@ -101,30 +119,30 @@ func (h *sizeHistory) hasRecord(isSelected func(sizeRecord) bool) bool {
 // mayBeAtSize reports whether a write of from, whose request has just arrived, may have taken offset from the kernel's size.
 func (h *sizeHistory) mayBeAtSize(from caller, offset uint64) bool {
 	return h.hasRecord(func(record sizeRecord) bool {
-		return record.size == offset && (record.lockHolder.isBlocked() ||
+		return record.size == offset && (record.lockHolder.mayBeRunning() ||
 			record.mayBeUsedBy(from) && (!record.isReplaced() || record.hadRequest || isRingWorker(from.threadID)))
 	})
 }
 
-// probeInodeLock returns a call that is blocked while the present holder keeps the kernel's lock of target, or nil. A write
-// takes that lock before it reads the size, and the invalidation of an entry before it checks that its parent is a directory.
-// It needs the size's mutex.
-func (fs *fileSystem) probeInodeLock(target *node) *backgroundCall {
+// probeInodeLock returns the present holder of the kernel's lock of target, which a write takes before it reads the size. It
+// needs the size's mutex.
+func (fs *fileSystem) probeInodeLock(target *node) lockHolder {
 	fs.mutex.Lock()
 	isNeeded := target.writableCount > 0 && fs.owner.Uid != 0 // Root reads the flags of the call instead.
 	fs.mutex.Unlock()
 	probe := target.size.lastProbe
 	if !isNeeded || probe.isBlocked() {
-		return probe
+		return lockHolder{barrier: probe}
 	}
-	probe = startBackgroundCall(func() {
-		fs.runBlockingCall(func() { _ = fs.kernel.InvalidateEntry(target.id, barrierName) }) // It always fails.
-	})
+	if !fs.barrierProbe.isConfirmed.Load() {
+		return lockHolder{isAssumed: true}
+	}
+	probe = fs.startFileBarrier(target.id)
 	for !probe.pollEnd() && !probe.isBlocked() && fs.lifetime.Err() == nil {
 		continue
 	}
 	target.size.lastProbe = probe
-	return probe
+	return lockHolder{barrier: probe}
 }
 
 // forgetReplacedSizes follows an open or the grant of an advisory lock, after which a program may knowingly overwrite
@@ -132,7 +150,7 @@ func (fs *fileSystem) probeInodeLock(target *node) *backgroundCall {
 func (fs *fileSystem) forgetReplacedSizes(target *node) {
 	history := &target.size.history
 	if history.hasRecord(sizeRecord.isReplaced) && !fs.hasChangeRequest(target) && target.failedWrite.Load() == nil {
-		history.deleteRecords(func(record sizeRecord) bool { return record.isReplaced() && !record.lockHolder.isBlocked() })
+		history.deleteRecords(func(record sizeRecord) bool { return record.isReplaced() && !record.lockHolder.mayBeRunning() })
 	}
 }
 
@@ -144,6 +162,7 @@ func (fs *fileSystem) resetAppendOffset(target *node) {
 	defer fs.mutex.Unlock()
 	if target.handleCount == 1 {
 		target.size.minAppendOffset = target.size.minimum
+		target.size.history.endAssumedHolders()
 	}
 }
 

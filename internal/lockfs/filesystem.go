@@ -61,6 +61,7 @@ type fileSystem struct {
 	canMapDirectFiles atomic.Bool
 	// accountsWriteCalls is set on Linux 6.9 and later, where each write adds its length to write_bytes of its thread.
 	accountsWriteCalls atomic.Bool
+	barrierProbe       barrierProbe
 	// mountDevice is st_dev of the files on the mount.
 	mountDevice uint64
 	mountpoint  string

@@ -119,6 +119,9 @@ func (g *gate) open() {
 
 // handleGatedRequest is the fusedev.Handler.
 func (fs *fileSystem) handleGatedRequest(request fusedev.Request, buffer []byte) (reply []byte) {
+	if isBarrierLookup(request) {
+		return request.EncodeFailure(unix.ENAMETOOLONG)
+	}
 	isOwn := func() bool {
 		_, isFound := fs.ownThreads.Load(request.GetCaller().Pid)
 		return isFound || fs.moves.isOwnThread(request.GetCaller().Pid)

@@ -108,6 +108,7 @@ func Serve(ctx context.Context, options Options) error {
 	go fs.reportDirectoryLocks()
 	go fs.renewGuardDeadline()
 	go fs.dumpStateOnSignals(options.DumpSignals)
+	fs.probeFileBarrier()
 	if fs.handover.listener != nil {
 		go fs.handover.acceptSuccessors()
 	}

@@ -25,8 +25,6 @@ const (
 	moveRetryInterval = 500 * time.Microsecond
 	// maxMoveAttemptCount bounds those attempts. The next lookup of the directory starts further ones.
 	maxMoveAttemptCount = 1000
-	// barrierName is in no directory, so its invalidation only waits for the kernel's lock of the directory.
-	barrierName = "/"
 )
 
 // errMoveDeferred fails an ownLookup that may not move a directory yet.
@@ -59,7 +57,7 @@ func (t *moveTracker) settleFile(file *node) {
 	for attempt := 0; attempt < maxMoveAttemptCount && current.settledVersion != current.version; attempt++ {
 		parentID, version := current.name.parent.id, current.version
 		fs.mutex.Unlock()
-		fs.runBlockingCall(func() { _ = fs.kernel.InvalidateEntry(parentID, barrierName) })
+		fs.waitForDirectoryLock(parentID)
 		fs.mutex.Lock()
 		current.settledVersion = max(current.settledVersion, version)
 	}
@@ -145,13 +143,11 @@ func (t *moveTracker) moveDirectory(directory *node, newPath string) error {
 	previous, version := current.entry, current.version
 	fs.mutex.Unlock()
 	// Either notification waits for the lookups and renames that put the directory at previous.
-	fs.runBlockingCall(func() {
-		if fs.entries.canExpire.Load() {
-			_ = fs.kernel.ExpireEntry(previous.parentID, previous.name)
-		} else {
-			_ = fs.kernel.InvalidateEntry(previous.parentID, barrierName)
-		}
-	})
+	if fs.entries.canExpire.Load() {
+		fs.runBlockingCall(func() { _ = fs.kernel.ExpireEntry(previous.parentID, previous.name) })
+	} else {
+		fs.waitForDirectoryLock(previous.parentID)
+	}
 	if err := t.lookUpPath(directory, newPath, version); err != nil {
 		return err
 	}

@@ -282,7 +282,7 @@ func (fs *fileSystem) synchronizeSizeLocked(from caller, target *node) (err erro
 			fs.repeatSynchronization(target)
 		} else if bounds.isExactly(bounds.minimum) {
 			bounds.history.confirmSize(bounds.minimum, func() bool { return fs.hasChangeRequest(target) },
-				func() *backgroundCall { return fs.probeInodeLock(target) })
+				func() lockHolder { return fs.probeInodeLock(target) })
 		}
 	}()
 	var stat unix.Statx_t

@@ -63,6 +63,7 @@ func (fs *fileSystem) beginWrite(from caller, target *node, in *fuse.WriteIn) *w
 	request.mayContinue = request.isLarge || from.threadID != 0 && (request.isCached || in.Size >= minSplitBytes)
 	request.endOffset = in.Offset + uint64(in.Size)
 	request.mayBeAtSize = target.size.history.mayBeAtSize(from, in.Offset)
+	target.size.history.endAssumedHolders()
 	fs.mutex.Lock()
 	previous := cmp.Or(target.lastWrite, target.abandonedWrite)
 	fs.mutex.Unlock()

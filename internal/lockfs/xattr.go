@@ -119,6 +119,9 @@ func (fs *fileSystem) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name
 
 // RemoveXAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) RemoveXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	if fs.answerBarrierProbe(header.Pid, header.NodeId) {
+		return fuse.ENODATA
+	}
 	return fs.withMetaLock(cancel, header, loftlock.EX, func(target *node) error {
 		return fs.changeExtendedAttribute(header.Caller, target, name,
 			func() error { return unix.Removexattr(target.getPath(), name) })
