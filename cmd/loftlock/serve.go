@@ -100,7 +100,7 @@ func serveDaemon(configPath string, settings *config.Config, blockingLogger *slo
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
 
-	node, err := daemon.Start(settings, daemon.Options{Logger: blockingLogger, IsRestartable: true})
+	node, err := daemon.Start(settings, daemon.Options{Logger: blockingLogger, IsRestartable: true, Version: version})
 	if err != nil {
 		return err
 	}

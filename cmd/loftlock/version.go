@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
+	"github.com/lofthouse-pictures/loftlock/internal/daemon"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -14,10 +14,6 @@ var version string
 
 // formatVersion returns the text of --version.
 func formatVersion() string {
-	moduleVersion := "(devel)"
-	if info, ok := debug.ReadBuildInfo(); ok {
-		moduleVersion = cmp.Or(info.Main.Version, moduleVersion)
-	}
 	return fmt.Sprintf("%s, client protocol %d, %s",
-		cmp.Or(version, moduleVersion), wire.MaxClientVersion, runtime.Version())
+		cmp.Or(version, daemon.ReadModuleVersion()), wire.MaxClientVersion, runtime.Version())
 }

@@ -42,6 +42,8 @@ type Options struct {
 	Logger *slog.Logger
 	// IsRestartable lets the node's next daemon adopt the clients' locks. The cluster then waits for it after an exit.
 	IsRestartable bool
+	// Version is what the status reports. The default is the result of ReadModuleVersion.
+	Version string
 }
 
 // Daemon is one running incarnation of a node.
@@ -50,6 +52,7 @@ type Daemon struct {
 	logger        *slog.Logger
 	logs          logqueue.Queue
 	incarnation   uint64
+	version       string
 	startTime     time.Time
 	access        accessPolicy
 	isRestartable bool
@@ -155,6 +158,7 @@ func Start(settings *config.Config, options Options) (*Daemon, error) {
 		// Programs that hold JSON numbers as doubles can represent it.
 		incarnation:   1 + rand.Uint64N(1<<53-1),
 		isRestartable: options.IsRestartable,
+		version:       cmp.Or(options.Version, ReadModuleVersion()),
 		startTime:     time.Now(),
 		ready:         make(chan struct{}),
 		done:          make(chan struct{}),

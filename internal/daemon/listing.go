@@ -15,18 +15,20 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// Each node scans the locks of its own clients for a listing. The operator's daemon merges the results.
+// Each node scans the locks of its own clients for a listing. The operator's daemon merges the results. In a large
+// cluster it asks some servers instead, each of which merges those of a part of the members.
 
 // maxRunningListingCount bounds the scans and the merges of a node, and so their memory.
 const maxRunningListingCount = 2
 
 var errReplaying = errors.New("its daemon has restarted, and its clients have yet to replay their locks")
 
-// listingSlots holds two semaphores. With one, the merges of two nodes could each wait for the other's scan.
-type listingSlots struct{ scans, merges chan struct{} }
+// listingSlots holds a semaphore for each level of a listing. With one, two nodes could each wait for the other's lower level.
+type listingSlots struct{ scans, relays, merges chan struct{} }
 
 func newListingSlots() listingSlots {
-	return listingSlots{make(chan struct{}, maxRunningListingCount), make(chan struct{}, maxRunningListingCount)}
+	makeSlots := func() chan struct{} { return make(chan struct{}, maxRunningListingCount) }
+	return listingSlots{makeSlots(), makeSlots(), makeSlots()}
 }
 
 // lockScan is the listing of this node's locks. It runs in the loop, one step in each iteration.
@@ -102,22 +104,36 @@ func (m *lockMerge) addMatches(matchCount int) {
 	m.selection.matchCount += matchCount
 }
 
-// addLock takes the next of member's sorted locks, and reports whether the later ones may still be needed.
+// addLock takes the next of the sorted locks of member or of its relay, and reports whether the later ones may still be needed.
 func (m *lockMerge) addLock(member *view.Member, lock *wire.ListedLock) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if getRank(lock) <= m.selection.omittedRank {
 		return false
 	}
-	lock.Node, lock.Host = member.Node, member.Name
+	if lock.Node == 0 {
+		lock.Node, lock.Host = member.Node, member.Name
+	}
 	m.selection.AddLock(lock)
 	return true
 }
 
-func (m *lockMerge) addSilentNode(member *view.Member, reason error) {
+func (m *lockMerge) addSilentNodes(nodes ...wire.SilentNode) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.silentNodes = append(m.silentNodes, wire.SilentNode{Node: member.Node, Host: member.Name, Error: reason.Error()})
+	m.silentNodes = append(m.silentNodes, nodes...)
+}
+
+// addFailure reports members as silent because their query with ctx has failed with err.
+func (m *lockMerge) addFailure(ctx context.Context, err error, members ...view.Member) {
+	if ctx.Err() != nil {
+		err = fmt.Errorf("its scan did not end within %v", coordinatorTimeout)
+	} else if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
+		err = fmt.Errorf("it did not answer within %v", listingIdleTimeout)
+	}
+	for _, member := range members {
+		m.addSilentNodes(wire.SilentNode{Node: member.Node, Host: member.Name, Error: err.Error()})
+	}
 }
 
 // requestListing answers call with the locks of request.Node, or of all members if that is zero.
@@ -155,37 +171,38 @@ func (d *Daemon) collectListing(
 		return nil, errors.New("the daemon is busy with other listings: try again")
 	}
 	merge := &lockMerge{selection: lockSelection{limit: filter.Limit}}
-	var queries sync.WaitGroup
-	slots := make(chan struct{}, maxConcurrentQueryCount)
-	for _, member := range members {
-		slots <- struct{}{}
-		queries.Go(func() {
-			defer func() { <-slots }()
-			switch err := d.mergeMemberLocks(ctx, merge, &member, filter); {
-			case err == nil:
-			case ctx.Err() != nil:
-				merge.addSilentNode(&member, fmt.Errorf("its scan did not end within %v", coordinatorTimeout))
-			case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded):
-				merge.addSilentNode(&member, fmt.Errorf("it did not answer within %v", listingIdleTimeout))
-			default:
-				merge.addSilentNode(&member, err)
-			}
-		})
+	if parts := divideAmongRelays(members, d.config.Node, maxQueriedCount); parts != nil {
+		d.mergeRelayedLocks(ctx, merge, parts, filter)
+	} else {
+		d.mergeLocks(ctx, merge, members, filter)
 	}
-	queries.Wait()
-	slices.SortFunc(merge.silentNodes, func(first, second wire.SilentNode) int {
+	slices.SortStableFunc(merge.silentNodes, func(first, second wire.SilentNode) int {
 		return cmp.Compare(first.Node, second.Node)
 	})
+	merge.silentNodes = slices.CompactFunc(merge.silentNodes, func(first, second wire.SilentNode) bool { return first.Node == second.Node })
 	locks := merge.selection.sortLocks()
 	omittedCount := merge.selection.matchCount - len(locks)
 	return &wire.LockListing{Locks: locks, OmittedCount: omittedCount, SilentNodes: merge.silentNodes}, nil
+}
+
+// mergeLocks asks each of members for its own locks.
+func (d *Daemon) mergeLocks(ctx context.Context, merge *lockMerge, members []view.Member, filter *wire.LockFilter) {
+	forEachConcurrently(len(members), func(index int) {
+		if err := d.mergeMemberLocks(ctx, merge, &members[index], filter); err != nil {
+			merge.addFailure(ctx, err, members[index])
+		}
+	})
 }
 
 func (d *Daemon) mergeMemberLocks(
 	ctx context.Context, merge *lockMerge, member *view.Member, filter *wire.LockFilter,
 ) error {
 	if member.Node != d.config.Node {
-		return d.mergeRemoteLocks(ctx, merge, member, filter)
+		if isSilentWorker(*member) {
+			return errWorkerSilent
+		}
+		_, err := d.mergeRemoteLocks(ctx, merge, member, remoteListing{Incarnation: member.Incarnation, Filter: *filter})
+		return err
 	}
 	return d.scanLocks(ctx, filter, func(matchCount int, locks []*wire.ListedLock) {
 		merge.addMatches(matchCount)

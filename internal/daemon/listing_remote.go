@@ -21,17 +21,22 @@ const (
 	// A node is silent after listingIdleTimeout without a byte. A long scan is therefore no stall.
 	listingIdleTimeout       = 2 * time.Second
 	listingHeartbeatInterval = listingIdleTimeout / 8
+	// maxListingRequestLength holds a filter and every member.
+	maxListingRequestLength = 4 << 20
 )
 
 type remoteListing struct {
 	Incarnation uint64          `json:"incarnation"`
 	Filter      wire.LockFilter `json:"filter"`
+	// Members, unless it is empty, makes the receiver a relay, which answers with the locks of those.
+	Members []view.Member `json:"members,omitempty"`
 }
 
 type listingHeader struct {
-	MatchCount int    `json:"match_count"`
-	LockCount  int    `json:"lock_count"`
-	Error      string `json:"error,omitempty"`
+	MatchCount  int               `json:"match_count"`
+	LockCount   int               `json:"lock_count"`
+	Error       string            `json:"error,omitempty"`
+	SilentNodes []wire.SilentNode `json:"silent_nodes,omitempty"`
 }
 
 // idleTimeoutReader fails a Read that takes listingIdleTimeout.
@@ -44,40 +49,42 @@ func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
 	return r.conn.Read(buffer)
 }
 
+// mergeRemoteLocks sends request to member. hasMerged says that merge has at least a part of the answer.
 func (d *Daemon) mergeRemoteLocks(
-	ctx context.Context, merge *lockMerge, member *view.Member, filter *wire.LockFilter,
-) error {
+	ctx context.Context, merge *lockMerge, member *view.Member, request remoteListing,
+) (hasMerged bool, err error) {
 	dialContext, cancel := context.WithTimeout(ctx, listingIdleTimeout)
 	defer cancel()
 	conn, err := d.transport.Dial(dialContext, member.Address, transport.ChannelAdmin)
 	if err != nil {
-		return cmp.Or(dialContext.Err(), err)
+		return false, cmp.Or(dialContext.Err(), err)
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_, err = conn.Write([]byte{listingQuery})
-	if err := cmp.Or(err, json.NewEncoder(conn).Encode(remoteListing{member.Incarnation, *filter})); err != nil {
-		return err
+	if err := cmp.Or(err, json.NewEncoder(conn).Encode(request)); err != nil {
+		return false, err
 	}
 	decoder := json.NewDecoder(idleTimeoutReader{conn})
 	var header listingHeader
 	if err := decoder.Decode(&header); err != nil || header.Error != "" {
-		return cmp.Or(err, errors.New(header.Error))
+		return false, cmp.Or(err, errors.New(header.Error))
 	}
 	merge.addMatches(header.MatchCount)
+	merge.addSilentNodes(header.SilentNodes...)
 	for range header.LockCount {
 		lock := new(wire.ListedLock)
 		if err := decoder.Decode(lock); err != nil || !merge.addLock(member, lock) {
-			return err
+			return true, err
 		}
 	}
-	return nil
+	return true, nil
 }
 
 // serveRemoteListing answers a listingQuery. The other side reports an answer that is incomplete.
 func (d *Daemon) serveRemoteListing(ctx context.Context, conn *transport.Conn) {
 	var request remoteListing
-	if err := json.NewDecoder(io.LimitReader(conn, wire.MaxRequestFrameLength)).Decode(&request); err != nil {
+	if err := json.NewDecoder(io.LimitReader(conn, maxListingRequestLength)).Decode(&request); err != nil {
 		return
 	}
 	output := bufio.NewWriter(conn)
@@ -95,15 +102,20 @@ func (d *Daemon) serveRemoteListing(ctx context.Context, conn *transport.Conn) {
 		d.sendListingHeartbeats(ctx, conn)
 		cancel()
 	}()
-	err := d.scanLocks(ctx, &request.Filter, func(matchCount int, locks []*wire.ListedLock) {
+	sendAnswer := func(matchCount int, locks []*wire.ListedLock, silentNodes []wire.SilentNode) {
 		cancel()
 		<-heartbeatsEnded
-		err := encoder.Encode(listingHeader{MatchCount: matchCount, LockCount: len(locks)})
+		err := encoder.Encode(listingHeader{MatchCount: matchCount, LockCount: len(locks), SilentNodes: silentNodes})
 		for index := 0; index < len(locks) && err == nil; index++ {
 			// A receiver that has stalled must not keep the scan's slot.
 			err = cmp.Or(conn.SetWriteDeadline(time.Now().Add(listingIdleTimeout)), encoder.Encode(locks[index]))
 		}
-	})
+	}
+	if len(request.Members) > 0 {
+		d.relayListing(ctx, &request, sendAnswer)
+		return
+	}
+	err := d.scanLocks(ctx, &request.Filter, func(matchCount int, locks []*wire.ListedLock) { sendAnswer(matchCount, locks, nil) })
 	if errors.Is(err, errReplaying) {
 		cancel()
 		<-heartbeatsEnded

@@ -44,6 +44,7 @@ func (d *Daemon) listenForMetrics(isUrgent bool) (serve func(), err error) {
 	connections.getLimitBytes = func() int64 { return computeBufferLimits(d.capBytes.Load()).metricsBytes }
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /metrics", d.serveMetrics)
+	routes.HandleFunc("GET /ready", d.serveReadiness)
 	server := &http.Server{
 		Handler:        routes,
 		ReadTimeout:    metricsTimeout,
@@ -63,6 +64,17 @@ func (d *Daemon) listenForMetrics(isUrgent bool) (serve func(), err error) {
 			}
 		})
 	}, nil
+}
+
+// serveReadiness answers with the node's state, and with status 200 only if the node grants new locks.
+func (d *Daemon) serveReadiness(response http.ResponseWriter, _ *http.Request) {
+	state := "stopped"
+	_ = d.runInline(func() { state = d.getState() }) // It fails only if the daemon has stopped.
+	response.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	if state != wire.NodeActive {
+		response.WriteHeader(http.StatusServiceUnavailable)
+	}
+	fmt.Fprintln(response, state)
 }
 
 func (d *Daemon) serveMetrics(response http.ResponseWriter, _ *http.Request) {
@@ -122,7 +134,7 @@ func writeMetrics(w metricWriter, node *wire.NodeStatus, cluster membership.Stat
 	w.writeGauge("loftlock_voter", "1 if the node is a voter.", convertBool(node.IsVoter))
 	w.writeGauge("loftlock_coordinator", "1 if the node is the coordinator.", convertBool(cluster.CoordinatorNode == node.Node))
 	w.writeGauge("loftlock_pending_fences", "Dead members that are not yet fenced, as far as the node knows.", float64(len(cluster.Fences)))
-	writeDemotionMetrics(w, cluster.Demotions)
+	writeDemotionMetrics(w, &cluster.ClusterStatus)
 	w.writeGauge("loftlock_clients", "Client connections.", float64(process.ClientCount))
 	w.writeGauge("loftlock_peer_connections", "Lock connections to other members.", float64(process.PeerCount))
 	w.writeGauge("loftlock_memory_cap_bytes", "The cap on lock memory.", float64(node.CapBytes))
@@ -135,9 +147,20 @@ func writeMetrics(w metricWriter, node *wire.NodeStatus, cluster membership.Stat
 	}
 }
 
-func writeDemotionMetrics(w metricWriter, demotions []wire.DemotionStatus) {
+// writeDemotionMetrics only counts the workers. With a label for each, every node would have a series for each lost one.
+func writeDemotionMetrics(w metricWriter, cluster *wire.ClusterStatus) {
+	isWorker, demotedWorkerCount := make(map[uint32]bool), 0
+	for index := range cluster.Nodes {
+		if node := &cluster.Nodes[index]; node.Role == wire.RoleWorker {
+			isWorker[node.Node] = true
+		}
+	}
 	startTimes, unstableCounts := map[string]float64{}, map[string]float64{}
-	for _, demotion := range demotions {
+	for _, demotion := range cluster.Demotions {
+		if isWorker[demotion.Node] {
+			demotedWorkerCount += int(convertBool(!demotion.DemotedSince.IsZero()))
+			continue
+		}
 		node := strconv.FormatUint(uint64(demotion.Node), 10)
 		if !demotion.DemotedSince.IsZero() {
 			startTimes[node] = float64(demotion.DemotedSince.Unix())
@@ -146,8 +169,10 @@ func writeDemotionMetrics(w metricWriter, demotions []wire.DemotionStatus) {
 			unstableCounts[node] = float64(demotion.RecentCount)
 		}
 	}
-	w.writeFamily("loftlock_demotion_start_time_seconds", "gauge", "Unix time since which a member is demoted.", "node", startTimes)
-	w.writeFamily("loftlock_repeated_demotions", "gauge", "Recent demotions of a member that has had several.", "node", unstableCounts)
+	w.writeGauge("loftlock_workers", "Workers in the node's view.", float64(len(isWorker)))
+	w.writeGauge("loftlock_silent_workers", "Workers that are demoted.", float64(demotedWorkerCount))
+	w.writeFamily("loftlock_demotion_start_time_seconds", "gauge", "Unix time since which a server is demoted.", "node", startTimes)
+	w.writeFamily("loftlock_repeated_demotions", "gauge", "Recent demotions of a server that has had several.", "node", unstableCounts)
 }
 
 func writeEngineMetrics(w metricWriter, statistics *wire.EngineStatistics) {

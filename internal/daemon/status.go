@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -23,20 +24,18 @@ import (
 const (
 	// statusTimeout is how long a status query waits for the other nodes.
 	statusTimeout = time.Second
-	// Above maxFullStatusCount members, a query waits statusTimePerMember longer for each further
-	// one. It may still not reach all, and the coordinator's reports then stand for the rest.
-	maxFullStatusCount  = 128
-	statusTimePerMember = 3 * time.Millisecond
+	// maxQueriedCount bounds the members that one status asks. The coordinator's reports stand for the rest.
+	maxQueriedCount = 128
 	// maxConcurrentQueryCount bounds the memory of one status query's handshakes.
 	maxConcurrentQueryCount = 48
 )
 
 // GetNodeStatus describes this node. It asks no other node.
 func (d *Daemon) GetNodeStatus() (wire.NodeStatus, error) {
-	local := d.runner.GetLocalStatus()
+	local := d.runner.GetOwnStatus()
 	status := wire.NodeStatus{
 		Node: d.config.Node, Name: d.config.Name, Address: d.config.Address, Incarnation: d.incarnation,
-		Role: d.config.Role.String(), Rack: d.config.Rack, Site: d.config.Site,
+		Role: d.config.Role.String(), Rack: d.config.Rack, Site: d.config.Site, Version: d.version,
 		IsVoter: local.IsVoter, CapBytes: d.capBytes.Load(), Error: local.WaitReason,
 		Process: readProcessStatus(d.startTime),
 	}
@@ -127,41 +126,92 @@ func (d *Daemon) startStatusCollection() {
 	})
 }
 
-// collectClusterStatus asks the coordinator and members at the same time.
+// collectClusterStatus asks the coordinator and the members at the same time, unless its answer must select among them.
 func (d *Daemon) collectClusterStatus(members []view.Member) (wire.ClusterStatus, error) {
 	var queries sync.WaitGroup
 	var summary membership.Status
 	queries.Go(func() { summary = d.runner.GetStatus(d.ctx) })
-
-	excessCount := max(0, len(members)-maxFullStatusCount)
-	ctx, cancel := context.WithTimeout(d.ctx, statusTimeout+time.Duration(excessCount)*statusTimePerMember)
-	defer cancel()
-	answers := make([]wire.NodeStatus, len(members))
-	slots := make(chan struct{}, maxConcurrentQueryCount)
-	for index, member := range members {
-		if member.Node == d.config.Node {
-			continue
-		}
-		slots <- struct{}{}
-		queries.Go(func() {
-			defer func() { <-slots }()
-			answer, err := d.statusPool.queryNode(ctx, member.Address)
-			if err != nil && excessCount > 0 && (ctx.Err() != nil || os.IsTimeout(err)) {
-				return
-			}
-			if err == nil && answer.Incarnation != member.Incarnation {
-				err = errors.New("another incarnation of the node has started")
-			}
-			if err != nil {
-				answer = wire.NodeStatus{Node: member.Node, Incarnation: member.Incarnation, Error: err.Error()}
-			}
-			answers[index] = answer
-		})
+	answers, members := separateSilentWorkers(members)
+	isPartial := len(members) > maxQueriedCount
+	if isPartial {
+		queries.Wait()
+		members = selectQueriedMembers(members, summary.Nodes)
 	}
+
+	ctx, cancel := context.WithTimeout(d.ctx, statusTimeout)
+	defer cancel()
+	queried := make([]wire.NodeStatus, len(members))
+	forEachConcurrently(len(members), func(index int) {
+		member := &members[index]
+		if member.Node == d.config.Node {
+			return
+		}
+		answer, err := d.statusPool.queryNode(ctx, member.Address)
+		if err != nil && isPartial && (ctx.Err() != nil || os.IsTimeout(err)) {
+			return
+		}
+		if err == nil && answer.Incarnation != member.Incarnation {
+			err = errors.New("another incarnation of the node has started")
+		}
+		if err != nil {
+			answer = wire.NodeStatus{Node: member.Node, Incarnation: member.Incarnation, Error: err.Error()}
+		}
+		queried[index] = answer
+	})
 	queries.Wait()
 	own, err := d.GetNodeStatus()
 	summary.Node = d.config.Node
-	return mergeStatus(summary.ClusterStatus, own, answers), err
+	return mergeStatus(summary.ClusterStatus, own, append(answers, queried...)), err
+}
+
+// forEachConcurrently calls query with each index below count, at most maxConcurrentQueryCount at a time.
+func forEachConcurrently(count int, query func(index int)) {
+	var queries sync.WaitGroup
+	slots := make(chan struct{}, maxConcurrentQueryCount)
+	for index := range count {
+		slots <- struct{}{}
+		queries.Go(func() {
+			defer func() { <-slots }()
+			query(index)
+		})
+	}
+	queries.Wait()
+}
+
+// errWorkerSilent stands for the answer of a demoted worker. Workers fall silent by the thousand, so they are not asked.
+var errWorkerSilent = errors.New("it has stopped answering the coordinator")
+
+func isSilentWorker(member view.Member) bool { return member.IsWorker() && member.IsDemoted() }
+
+func separateSilentWorkers(members []view.Member) (answers []wire.NodeStatus, others []view.Member) {
+	for _, member := range members {
+		if isSilentWorker(member) {
+			answers = append(answers, wire.NodeStatus{Node: member.Node, Incarnation: member.Incarnation, Error: errWorkerSilent.Error()})
+		} else {
+			others = append(others, member)
+		}
+	}
+	return answers, others
+}
+
+// selectQueriedMembers returns the maxQueriedCount members whose own figures matter most, by the coordinator's reports:
+// those that drain or recover, and then the busiest masters, which have the hottest groups. It reorders members.
+func selectQueriedMembers(members []view.Member, reports []wire.NodeStatus) []view.Member {
+	priorities := make(map[uint32]int64, len(reports))
+	for index := range reports {
+		switch report := &reports[index]; {
+		case report.State == wire.NodeDead || report.State == wire.NodeSuspended:
+			priorities[report.Node] = -1
+		case report.State == wire.NodeDraining || report.Load.RecoveringCount > 0:
+			priorities[report.Node] = math.MaxInt64
+		default:
+			priorities[report.Node] = report.Load.MasterRate
+		}
+	}
+	slices.SortStableFunc(members, func(first, second view.Member) int {
+		return cmp.Compare(priorities[second.Node], priorities[first.Node])
+	})
+	return members[:maxQueriedCount]
 }
 
 // mergeStatus replaces the coordinator's description of each node that answered.

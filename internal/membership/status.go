@@ -35,12 +35,17 @@ type Status struct {
 }
 
 // GetStatus returns what this node knows without asking another. RequestStatus asks the coordinator.
-func (m *Machine) GetStatus() Status {
+func (m *Machine) GetStatus() Status { return m.buildStatus(m.newStatus) }
+
+// GetOwnStatus is GetStatus without the members, so its cost does not grow with the cluster.
+func (m *Machine) GetOwnStatus() Status { return m.buildStatus(m.newStatusHeader) }
+
+func (m *Machine) buildStatus(describeState func(*replicated.State, *coordinator) Status) Status {
 	var status Status
 	if m.coordinator != nil {
-		status = m.newStatus(m.coordinator.getState(), m.coordinator)
+		status = describeState(m.coordinator.getState(), m.coordinator)
 	} else if m.member.state != nil {
-		status = m.newStatus(m.member.state, nil)
+		status = describeState(m.member.state, nil)
 	}
 	if m.coordinator == nil && m.member.hasCoordinator() && m.member.target.Node != m.config.Node {
 		status.CoordinatorNode = m.member.target.Node
@@ -73,19 +78,25 @@ func (m *Machine) DescribeLocalNode(status *Status) {
 	}
 }
 
-// newStatus describes s, with the details that c knows unless c is nil.
-func (m *Machine) newStatus(s *replicated.State, c *coordinator) Status {
+func (m *Machine) newStatusHeader(s *replicated.State, c *coordinator) Status {
 	var status Status
 	status.Voters, status.StoppedVoters = listVoterNodes(s.Voters), listVoterNodes(s.ListStoppedVoters())
 	status.Epoch, status.PolicyPaused, status.Fences = s.Epoch, s.PolicyPaused, []wire.FenceStatus{}
 	if c != nil {
 		status.CoordinatorNode = m.config.Node
 	}
+	return status
+}
+
+// newStatus describes s, with the details that c knows unless c is nil.
+func (m *Machine) newStatus(s *replicated.State, c *coordinator) Status {
+	status := m.newStatusHeader(s, c)
 	for index := range s.Members {
 		member := &s.Members[index]
 		node := wire.NodeStatus{
 			Node: member.Node, Name: member.Name, Address: member.Address, Incarnation: member.Incarnation,
 			State: wire.NodeActive, IsVoter: slices.Contains(status.Voters, member.Node), CapBytes: member.CapBytes,
+			Role: member.Role.String(), Rack: member.Rack, Site: member.Site,
 		}
 		if member.Draining {
 			node.State = wire.NodeDraining

@@ -105,3 +105,16 @@ func TestFormatTopFitsHeight(t *testing.T) {
 		}
 	}
 }
+
+func TestFormatStatusShowsRolesDomainsAndVersions(t *testing.T) {
+	status := &loftlock.ClusterStatus{Nodes: []loftlock.NodeStatus{
+		{Node: 1, Name: "a", Address: "a:1", State: loftlock.NodeActive, Role: loftlock.RoleServer, Rack: "r1", Version: "v2"},
+		{Node: 2, Name: "b", Address: "b:1", State: loftlock.NodeSilent, Role: loftlock.RoleWorker, Site: "cloud", Version: "v\x1b"},
+	}}
+	_, table, _ := strings.Cut(FormatStatus(status), "\n\n")
+	requireText(t, table, `
+NODE  NAME  STATE   ROLE    MEMORY  CAP  USED  PEAK  MASTERED  LOCKS  OPS/S  MIGRATED  ADDRESS  RACK  SITE   VERSION
+   1  a     active  -           0B   0B    0%    0%         0      0      0         0  a:1      r1    -      v2
+   2  b     silent  worker      0B   0B    0%    0%         0      0      0         0  b:1      -     cloud  "v\x1b"
+`)
+}

@@ -11,18 +11,45 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 )
 
+// optionalColumn is a column of the status that is left out if no node has a value.
+type optionalColumn struct {
+	header   string
+	getValue func(*loftlock.NodeStatus) string
+}
+
+var optionalColumns = []optionalColumn{
+	{"RACK", func(node *loftlock.NodeStatus) string { return node.Rack }},
+	{"SITE", func(node *loftlock.NodeStatus) string { return node.Site }},
+	{"VERSION", func(node *loftlock.NodeStatus) string { return node.Version }},
+}
+
 // FormatStatus returns the report of `loftlock status`.
 func FormatStatus(status *loftlock.ClusterStatus) string {
-	nodes := newTable(">NODE", "NAME", "STATE", "ROLE", ">MEMORY", ">CAP", ">USED", ">PEAK", ">MASTERED", ">LOCKS",
-		">OPS/S", ">MIGRATED", "ADDRESS")
+	headers := []string{
+		">NODE", "NAME", "STATE", "ROLE", ">MEMORY", ">CAP", ">USED", ">PEAK", ">MASTERED", ">LOCKS", ">OPS/S", ">MIGRATED",
+		"ADDRESS",
+	}
+	columns := slices.DeleteFunc(slices.Clone(optionalColumns), func(column optionalColumn) bool {
+		return !slices.ContainsFunc(status.Nodes, func(node loftlock.NodeStatus) bool { return column.getValue(&node) != "" })
+	})
+	for _, column := range columns {
+		headers = append(headers, column.header)
+	}
+	nodes := newTable(headers...)
 	for index := range status.Nodes {
 		node := &status.Nodes[index]
 		load := &node.Load
-		nodes.addRow(formatIdentifier(node.Node), node.Name, node.State, getRole(status, node),
+		cells := []string{
+			formatIdentifier(node.Node), node.Name, node.State, getRole(status, node),
 			bytesize.Format(load.UsedBytes), bytesize.Format(node.CapBytes),
 			formatPercent(load.UsedBytes, node.CapBytes), formatPercent(load.PeakBytes, node.CapBytes),
 			formatCount(load.MasteredResources), formatCount(load.HeldLocks), formatCount(load.ClientRate),
-			formatCount(load.MigrationCount), node.Address)
+			formatCount(load.MigrationCount), node.Address,
+		}
+		for _, column := range columns {
+			cells = append(cells, column.getValue(node))
+		}
+		nodes.addRow(cells...)
 	}
 	lines := slices.Concat(formatSummary(status), formatVoters(status.Voters, status.StoppedVoters), []string{""},
 		nodes.formatLines())
@@ -56,6 +83,8 @@ func getRole(status *loftlock.ClusterStatus, node *loftlock.NodeStatus) string {
 		return "coordinator"
 	case node.IsVoter:
 		return "voter"
+	case node.Role == loftlock.RoleWorker:
+		return loftlock.RoleWorker
 	}
 	return ""
 }
@@ -113,7 +142,7 @@ func formatSummary(status *loftlock.ClusterStatus) []string {
 	}
 	if unreportedCount > 0 {
 		lines = append(lines, fmt.Sprintf("Partial      pending requests and counts since start leave out %d nodes "+
-			"that were not queried in time", unreportedCount))
+			"that were not queried", unreportedCount))
 	}
 	return lines
 }
@@ -175,8 +204,15 @@ func formatProblems(status *loftlock.ClusterStatus) (lines []string) {
 
 // formatDemotions names the demoted nodes, and sums what waits for them on the others.
 func formatDemotions(status *loftlock.ClusterStatus) (lines []string) {
-	isAnyDemoted := false
+	isAnyDemoted, isWorker := false, make(map[uint32]bool)
+	for index := range status.Nodes {
+		isWorker[status.Nodes[index].Node] = status.Nodes[index].Role == loftlock.RoleWorker
+	}
 	for _, demotion := range status.Demotions {
+		if isWorker[demotion.Node] { // Its state and its error say that it is silent, and it never has shards.
+			isAnyDemoted = isAnyDemoted || !demotion.DemotedSince.IsZero()
+			continue
+		}
 		line := fmt.Sprintf("Demotion     node %d (%s) ", demotion.Node, Escape(demotion.Name))
 		if demotion.DemotedSince.IsZero() {
 			line += fmt.Sprintf("was silent %d times, and owns no shards until it is stable", demotion.RecentCount)

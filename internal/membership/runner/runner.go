@@ -321,10 +321,19 @@ func (r *Runner) GetStatus(ctx context.Context) membership.Status {
 
 // GetLocalStatus returns what this node knows without asking another.
 func (r *Runner) GetLocalStatus() membership.Status {
+	return r.readStatus((*membership.Machine).GetStatus)
+}
+
+// GetOwnStatus is GetLocalStatus without the members.
+func (r *Runner) GetOwnStatus() membership.Status {
+	return r.readStatus((*membership.Machine).GetOwnStatus)
+}
+
+func (r *Runner) readStatus(getStatus func(*membership.Machine) membership.Status) membership.Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.machine.SetTime(r.config.Now())
-	status := r.machine.GetStatus()
+	status := getStatus(r.machine)
 	if err := r.messenger.GetDialError(); status.WaitReason != "" && status.CoordinatorNode == 0 && err != nil {
 		status.WaitReason += "; " + err.Error()
 	}
