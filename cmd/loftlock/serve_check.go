@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
@@ -56,18 +57,23 @@ func checkReplay(ctx context.Context, settings *config.Config) error {
 	if hasLocks && running.Engine.Suspended {
 		return errors.New("the node is suspended, so its clients might not wait for the next daemon: restart it once it has a lease")
 	}
-	if len(status.Fences) > 0 && (hasLocks || running.State == loftlock.NodeReplaying) {
-		return fmt.Errorf("after a restart, all of this node's clients might wait for the fence of node %d", status.Fences[0].Node)
+	var peers []view.Member
+	workerCount := 0
+	for index := range status.Nodes {
+		switch node := &status.Nodes[index]; {
+		case node.Role == loftlock.RoleWorker: // It masters nothing, so no replay waits for its fence.
+			workerCount++
+		case node.State == loftlock.NodeDead && (hasLocks || running.State == loftlock.NodeReplaying):
+			return fmt.Errorf("after a restart, all of this node's clients might wait for the fence of node %d", node.Node)
+		case node != running:
+			peers = append(peers, view.Member{CapBytes: node.CapBytes, Rack: node.Rack, Site: node.Site})
+		}
 	}
 	if capBytes >= running.CapBytes {
 		return nil
 	}
-	running.CapBytes = capBytes
-	var memberCaps []int64
-	for index := range status.Nodes {
-		memberCaps = append(memberCaps, status.Nodes[index].CapBytes)
-	}
-	return daemon.CheckReplayMemory(capBytes, memberCaps, running.Engine.RequesterBytes)
+	self := view.Member{CapBytes: capBytes, Role: settings.Role, Rack: settings.Rack, Site: settings.Site}
+	return daemon.CheckReplayMemory(self, peers, workerCount, running.Engine.RequesterBytes)
 }
 
 func isAddressInUse(ctx context.Context, address string) bool {

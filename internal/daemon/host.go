@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
@@ -132,17 +133,18 @@ func checkFreeSpace(directory string) error {
 	return nil
 }
 
-// CheckReplayMemory returns an error unless a daemon with capBytes could join members with memberCaps, itself included,
-// and adopt locks that take requesterBytes.
-func CheckReplayMemory(capBytes int64, memberCaps []int64, requesterBytes int64) error {
-	if minBytes := placement.ComputeMinCap(len(memberCaps)); capBytes < minBytes {
-		return fmt.Errorf("memory_cap is %v: expected at least %v for %d members", bytesize.Size(capBytes), bytesize.Size(minBytes), len(memberCaps))
+// CheckReplayMemory returns an error unless the daemon self could join the other servers in peers, beside workerCount
+// workers, and adopt locks that take requesterBytes. Only the members' caps, roles and failure domains count.
+func CheckReplayMemory(self view.Member, peers []view.Member, workerCount int, requesterBytes int64) error {
+	capBytes, linkCount := self.CapBytes, len(peers)+1+workerCount
+	marks := placement.ComputeServerWatermarks(capBytes, append(slices.Clip(peers), self), workerCount)
+	if self.IsWorker() && len(peers) > 0 {
+		linkCount, marks = len(peers), placement.ComputeWorkerWatermarks(capBytes, peers)
 	}
-	var members []view.Member
-	for _, memberCap := range memberCaps {
-		members = append(members, view.Member{CapBytes: memberCap})
+	if minBytes := placement.ComputeMinCap(linkCount); capBytes < minBytes {
+		return fmt.Errorf("memory_cap is %v: expected at least %v for %d members", bytesize.Size(capBytes), bytesize.Size(minBytes), linkCount)
 	}
-	if limitBytes := placement.ComputeWatermarks(capBytes, members).Requester; requesterBytes > limitBytes {
+	if limitBytes := marks.Requester; requesterBytes > limitBytes {
 		return fmt.Errorf("memory_cap %v holds %d bytes of the clients' locks, which take %d: drain the node before the restart",
 			bytesize.Size(capBytes), limitBytes, requesterBytes)
 	}

@@ -218,8 +218,9 @@ func (m *mount) getIOBlockingTime() time.Duration {
 // queryWitnesses returns for how long the source sourceID has been healthy on each of some random other members.
 // It runs outside the loop, and reorders members.
 func (d *Daemon) queryWitnesses(members []view.Member, sourceID string) (healthyTimes []time.Duration) {
+	members = slices.DeleteFunc(members, isSilentWorker)
 	rand.Shuffle(len(members), func(first, second int) { members[first], members[second] = members[second], members[first] })
-	for _, member := range members {
+	for _, member := range members[:min(len(members), maxQueriedCount)] {
 		if member.Node == d.config.Node || len(healthyTimes) == maxWitnessCount {
 			continue
 		}

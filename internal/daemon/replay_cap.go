@@ -5,7 +5,9 @@ import (
 	"os"
 	"slices"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 )
 
 // A successor whose memory_cap could not hold the replay keeps its predecessor's cap, as a reload does.
@@ -20,7 +22,20 @@ const (
 type memoryRecord struct {
 	Incarnation              uint64
 	CapBytes, RequesterBytes int64
-	PeerCaps                 []int64
+	// PeerCaps describes the other servers. So do PeerRacks and PeerSites, unless they are empty.
+	PeerCaps             []int64
+	PeerRacks, PeerSites []string `json:",omitempty"`
+	WorkerCapacity       int      `json:",omitempty"`
+}
+
+func (r *memoryRecord) listPeers() []view.Member {
+	peers := make([]view.Member, len(r.PeerCaps))
+	for index := range peers {
+		if peers[index].CapBytes = r.PeerCaps[index]; index < min(len(r.PeerRacks), len(r.PeerSites)) {
+			peers[index].Rack, peers[index].Site = r.PeerRacks[index], r.PeerSites[index]
+		}
+	}
+	return peers
 }
 
 // recordMemoryUsage follows each renewal, and with isFinal the end of the loop.
@@ -32,12 +47,14 @@ func (d *Daemon) recordMemoryUsage(isFinal bool) {
 	for index := range d.view.Members {
 		if member := &d.view.Members[index]; member.Node != d.config.Node && member.Successor == 0 {
 			next.PeerCaps = append(next.PeerCaps, member.CapBytes)
+			next.PeerRacks, next.PeerSites = append(next.PeerRacks, member.Rack), append(next.PeerSites, member.Site)
 		}
 	}
 	last := &d.memoryRecord
+	next.WorkerCapacity = placement.ComputeWorkerCapacity(d.view.Workers.Len(), last.WorkerCapacity)
 	changeBytes := max(next.RequesterBytes-last.RequesterBytes, last.RequesterBytes-next.RequesterBytes)
 	if isFinal || next.CapBytes != last.CapBytes || !slices.Equal(next.PeerCaps, last.PeerCaps) ||
-		changeBytes > last.RequesterBytes/memoryChangeDivisor {
+		next.WorkerCapacity != last.WorkerCapacity || !slices.Equal(next.PeerRacks, last.PeerRacks) || changeBytes > last.RequesterBytes/memoryChangeDivisor {
 		*last = next
 		content, _ := json.Marshal(next) // Integers cannot fail.
 		d.publishFile(&d.memoryFile, memoryRecordSuffix, content)
@@ -53,7 +70,8 @@ func (d *Daemon) keepCapForReplay() {
 		!slices.Contains(d.registry.ListReplaceableIncarnations(), previous.Incarnation) {
 		return
 	}
-	if err := CheckReplayMemory(capBytes, append(previous.PeerCaps, capBytes), previous.RequesterBytes); err != nil {
+	self := view.Member{CapBytes: capBytes, Role: d.config.Role, Rack: d.config.Rack, Site: d.config.Site}
+	if err := CheckReplayMemory(self, previous.listPeers(), previous.WorkerCapacity, previous.RequesterBytes); err != nil {
 		d.logger.Error("keeping the previous daemon's memory_cap, because the configured one would lose the clients' locks",
 			"memory_cap", bytesize.Size(previous.CapBytes).String(), "error", err)
 		d.setMemoryCap(previous.CapBytes)
