@@ -147,7 +147,7 @@ func (e *Engine) ApplyView(next *view.View) {
 	if next.Epoch == previous.Epoch {
 		e.node.SetWorkers(next)
 		e.master.ApplyWorkers()
-		e.recovery.ApplyWorkers(previous)
+		e.directory.UpdateRounds()
 		return
 	}
 	e.recovery.ApplyView(next)

@@ -95,7 +95,7 @@ func TestOverflowedShardReturnsAfterReleases(t *testing.T) {
 	for _, survivor := range c.engines[1:] {
 		survivor.ApplyView(&c.view)
 	}
-	if c.advanceTime(time.Second); !directory.directory.HasIncompleteShards() || directory.directory.CountUnmastered() == 0 {
+	if c.advanceTime(time.Second); directory.directory.CountUnmastered() == 0 {
 		t.Fatalf("the entries of %d groups fit in the directory", len(handles))
 	}
 	for _, handle := range handles {

@@ -102,7 +102,6 @@ func (e *Engine) runHousekeeping() {
 	}
 	host.Network.CheckLinks(host.FailureTimeout)
 	if host.CanServe() {
-		e.recovery.RunHousekeeping()
 		if !host.IsWorker {
 			e.directory.RunHousekeeping()
 			e.master.RunHousekeeping()

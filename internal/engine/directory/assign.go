@@ -179,7 +179,7 @@ func (d *Directory) handleAssignResult(sender view.MemberID, message peer.Assign
 	}
 	bytes := store.ToBytes(int(entry.cellCount))
 	d.Loads.AddBytes(sender, -bytes)
-	if shard := d.getShard(message.Hash); !shard.isComplete || shard.absentNode != 0 {
+	if !d.getShard(message.Hash).isComplete {
 		entry.master = 0
 		d.setState(groupCell, entryPending)
 		return

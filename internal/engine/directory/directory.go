@@ -1,13 +1,13 @@
 // Package directory is the role that knows, for the groups of a node's hash shards, who masters each and who uses it.
 //
 // lookup.go answers requesters and decides migrations. orphan.go and assign.go have the groups of a dead
-// master rebuilt, and shard.go rebuilds the entries of a shard that has changed hands.
+// master rebuilt, and shard.go and round.go rebuild the entries of a shard that has changed hands.
 // takeover.go and witness.go let the same happen for a node that is only demoted.
 //
 // Invariants:
 //   - Each change of a group's master takes a new generation, above every earlier one of its shard.
-//   - An entry's users include every node that has, or without another lookup could get, a lock in the group.
-//   - A shard that is not complete answers nothing.
+//   - In a complete shard, an entry's users include every node that has, or without another lookup could get, a lock in the group.
+//   - A shard that is not complete rebuilds no group, and creates only those that cannot have locks.
 package directory
 
 import (
@@ -28,7 +28,7 @@ type Directory struct {
 	TakeoverCount uint64
 
 	shards          []shardState
-	incompleteCount int // owned shards that are not complete
+	rounds          []*round
 	stateCounts     [entryStateCount]int
 	unmasteredCount int
 	scan            scanState
@@ -55,7 +55,7 @@ func New(host *node.Node) *Directory {
 		orphans: network.NewWaitQueue[arena.Cell](host.Network),
 		claims:  make(map[arena.Cell]*claim),
 	}
-	d.witness.certificates = make(map[int]*certificate)
+	d.witness.certificates, d.witness.received = make(map[int]*certificate), make(map[int]peer.GroupFilter)
 	d.witness.waiting = container.NewQueue[witnessedStep](host.Memory.HeapBytes)
 	router := &host.Router
 	peer.Handle(router, d.handleLookup)
@@ -83,15 +83,21 @@ func (d *Directory) CountEntries() (total int) {
 
 // CountRecovering returns the number of shards and groups that are not in service.
 func (d *Directory) CountRecovering() int {
-	return d.incompleteCount + d.CountEntries() - d.stateCounts[entryMastered]
+	count := d.CountEntries() - d.stateCounts[entryMastered]
+	for _, current := range d.rounds {
+		count += current.unservedCount
+	}
+	return count
 }
 
 // CountUnmastered returns the number of shards and groups that wait for memory.
 func (d *Directory) CountUnmastered() int {
 	count := d.unmasteredCount
-	for index := 0; d.incompleteCount > 0 && index < len(d.shards); index++ {
-		if d.shards[index].wasTooLarge {
-			count++
+	for _, current := range d.rounds {
+		for _, index := range current.shardIndexes {
+			if d.shards[index].wasTooLarge {
+				count++
+			}
 		}
 	}
 	return count

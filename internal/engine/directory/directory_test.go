@@ -13,13 +13,13 @@ func TestDirectoryCreatesForwardsAndCommitsOnce(t *testing.T) {
 	host := nodetest.NewNode(t)
 	creates, forwards := nodetest.NewRecorder[peer.Create](host), nodetest.NewRecorder[peer.Forward](host)
 	results := nodetest.NewRecorder[peer.CommitResult](host)
-	tested := New(host)
+	requests, tested := nodetest.NewRecorder[peer.ReportRequest](host), New(host)
 	tested.ApplyView(&view.View{Shards: make([]view.Shard, 1)})
 	nodetest.SendMessage(host, peer.Commit{ShardEpoch: 1})
 	if result := results.TakeMessages(t, 1)[0]; !result.IsPostponed {
 		t.Fatalf("an incomplete shard answered a commit with %+v", result)
 	}
-	tested.CompleteShards()
+	tested.EndReports(peer.ReportEnd{RoundID: requests.TakeMessages(t, 1)[0].RoundID, IsFinal: true})
 
 	key, _ := resource.AppendGroupKey(nil, nil, []byte("name"), resource.DefaultGroupDigits)
 	lookup := peer.Lookup{LookupID: peer.LookupID{Hash: resource.HashKey(key), Requester: host.Self}, Key: key}
@@ -47,9 +47,9 @@ func TestDirectoryCreatesForwardsAndCommitsOnce(t *testing.T) {
 func TestRepeatedAssignmentsQueueNoDuplicates(t *testing.T) {
 	host := nodetest.NewNode(t)
 	assignments := nodetest.NewRecorder[peer.Assign](host)
-	tested := New(host)
+	requests, tested := nodetest.NewRecorder[peer.ReportRequest](host), New(host)
 	tested.ApplyView(&view.View{Shards: make([]view.Shard, 1)})
-	tested.CompleteShards()
+	tested.EndReports(peer.ReportEnd{RoundID: requests.TakeMessages(t, 1)[0].RoundID, IsFinal: true})
 	key, _ := resource.AppendGroupKey(nil, nil, []byte("name"), resource.DefaultGroupDigits)
 	groupCell, entry := tested.createEntry(resource.HashKey(key), key, entryOrphaned)
 	entry.users[0] = host.Self

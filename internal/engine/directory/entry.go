@@ -103,6 +103,7 @@ func (d *Directory) createEntry(hash uint32, key []byte, state entryState) (aren
 	entry := d.getEntry(cell)
 	entry.state = state
 	d.stateCounts[state]++
+	d.getShard(hash).entryCount++
 	return cell, entry
 }
 
@@ -110,6 +111,7 @@ func (d *Directory) deleteEntry(groupCell arena.Cell) {
 	group, entry := d.Groups.Get(groupCell), d.getEntry(groupCell)
 	d.setState(groupCell, entryMastered)
 	d.stateCounts[entryMastered]--
+	d.getShard(group.Hash).entryCount--
 	d.deleteClaim(groupCell)
 	for cell := entry.moreUsers; cell != 0; {
 		next := d.getUsers(cell).next
@@ -157,8 +159,8 @@ func (d *Directory) allocateGeneration() uint64 { return d.AdvanceClock(2) }
 
 // setMaster makes master, which may be zero, the group's master under a new generation, which it returns.
 func (d *Directory) setMaster(groupCell arena.Cell, master view.MemberID) uint64 {
-	if master == d.Self {
-		d.recordOwnGroup(d.Groups.Get(groupCell).Hash)
+	if d.isCovered(master) {
+		d.recordCoveredGroup(d.Groups.Get(groupCell).Hash)
 	}
 	entry, generation := d.getEntry(groupCell), d.allocateGeneration()
 	if previous := entry.generation.Load(); generation <= previous {

@@ -18,19 +18,20 @@ func (d *Directory) sendUnmastered(id peer.LookupID, generation uint64) {
 }
 
 func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
-	switch shard := d.getShard(message.Hash); {
+	shard := d.getShard(message.Hash)
+	groupCell, entry := d.findEntryByKey(message.Hash, message.Key)
+	switch {
 	case shard.isComplete:
-	case shard.wasTooLarge:
-		d.sendRetry(message.LookupID, peer.RetryNoMemory)
-		return
 	case d.GetDirectory(message.Hash) != d.Self:
 		d.sendRetry(message.LookupID, peer.RetryInTransition)
 		return
-	default:
+	case !shard.isOpen:
 		d.postponeLookup(message.LookupID)
 		return
+	case shard.wasTooLarge && (entry == nil || !d.isServed(entry)):
+		d.sendRetry(message.LookupID, peer.RetryNoMemory)
+		return
 	}
-	groupCell, entry := d.findEntryByKey(message.Hash, message.Key)
 	if entry == nil && d.needsEntryForReplay(&message) {
 		groupCell, entry = d.createEntry(message.Hash, message.Key, entryPending)
 	}
@@ -38,7 +39,7 @@ func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
 		d.recoverOnDemand(groupCell)
 		entry = d.findEntryByCell(groupCell)
 	}
-	switch shard := d.getShard(message.Hash); {
+	switch {
 	case entry == nil && !shard.mayHide(message.Hash):
 		d.createGroupForLookup(&message)
 	case entry == nil, d.Network.IsDemoted(entry.master) && entry.master != message.Requester:
@@ -49,7 +50,7 @@ func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
 		network.Send(d.Network, entry.master, peer.Forward{Lookup: message, Generation: entry.generation.Load()})
 	case entry.flags&isUnmastered != 0 && entry.state != entryAssigned:
 		d.sendUnmastered(message.LookupID, entry.generation.Load())
-	case entry.state == entryAssigned, shard.absentNode != 0 && !d.isServed(entry), d.Network.IsSilent(entry.master):
+	case entry.state == entryAssigned, !shard.isComplete && !d.isServed(entry), d.Network.IsSilent(entry.master):
 		d.postponeLookup(message.LookupID)
 	default:
 		d.sendRetry(message.LookupID, peer.RetryInTransition) // the window of assignments or a link is full
@@ -59,7 +60,7 @@ func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
 // needsEntryForReplay reports whether a successor looks up a group that only its predecessor may have had.
 func (d *Directory) needsEntryForReplay(lookup *peer.Lookup) bool {
 	shard := d.getShard(lookup.Hash)
-	return len(shard.predecessors) > 0 && shard.mayHide(lookup.Hash) && d.FindPredecessor(lookup.Requester) != 0 &&
+	return shard.isComplete && shard.mayHide(lookup.Hash) && d.FindPredecessor(lookup.Requester) != 0 &&
 		d.Memory.CanAllocate(store.CountGroupCells(len(lookup.Key)), d.Memory.Rebuild)
 }
 
@@ -93,11 +94,11 @@ func (d *Directory) createGroupForLookup(lookup *peer.Lookup) {
 		}
 		master = d.Placement.ChooseFirstMaster(use, d.Now)
 	}
-	if master == d.Self && !d.isWitnessed(lookup.Hash) {
+	if d.isCovered(master) && !d.isWitnessed(lookup.Hash) {
 		if d.awaitWitness(lookup.Hash, witnessedStep{lookup: lookup.LookupID}) {
 			return
 		}
-		if master = d.Loads.ChooseTarget(placement.GoalBalance, 0, d.Self, d.Now); master == 0 {
+		if master = d.Loads.ChooseTarget(placement.GoalBalance, 0, d.Self, d.Now); master == 0 || d.isCovered(master) {
 			d.postponeLookup(lookup.LookupID)
 			return
 		}
@@ -149,11 +150,11 @@ func (d *Directory) handleCommit(sender view.MemberID, message peer.Commit) {
 	switch groupCell, entry := d.findEntry(message.Reference, entryMastered); {
 	case message.ShardEpoch != d.GetShard(message.Hash).Epoch:
 		return
-	case !d.getShard(message.Hash).isComplete, entry == nil && d.getShard(message.Hash).absentNode != 0:
+	case !d.canDecideCommit(sender, d.getShard(message.Hash), entry):
 		result.IsPostponed = true
 	case entry == nil:
-	case sender == d.Self && entry.master != d.Self && !d.isWitnessed(message.Hash):
-		if d.awaitWitness(message.Hash, witnessedStep{commit: message}) {
+	case d.isCovered(sender) && !d.isCovered(entry.master) && !d.isWitnessed(message.Hash):
+		if d.awaitWitness(message.Hash, witnessedStep{commit: message, sender: sender}) {
 			return
 		}
 	default:
@@ -166,19 +167,31 @@ func (d *Directory) handleCommit(sender view.MemberID, message peer.Commit) {
 	network.Send(d.Network, sender, result)
 }
 
+// canDecideCommit reports false for a group of an incomplete shard whose master may yet report the generation before the commit.
+func (d *Directory) canDecideCommit(sender view.MemberID, shard *shardState, entry *entryRecord) bool {
+	if shard.isComplete || !shard.isOpen || entry == nil {
+		return shard.isComplete
+	}
+	source := shard.round.findReporter(entry.master)
+	return sender == entry.master || source == nil || source.areGroupsKnown
+}
+
 // RouteQuery returns the master and generation for an operator's query, with
 // peer.QueryDone, or else the query's result. A move of a group that does not exist creates it.
 func (d *Directory) RouteQuery(query *peer.Query) (master view.MemberID, generation uint64, result peer.QueryResult) {
-	if !d.getShard(query.Hash).isComplete || !d.Network.HasCredit(query.Target, network.Reply) {
+	if !d.getShard(query.Hash).isOpen || !d.Network.HasCredit(query.Target, network.Reply) {
 		return 0, 0, peer.QueryRetry
 	}
 	shard := d.getShard(query.Hash)
 	if groupCell, entry := d.findEntryByKey(query.Hash, query.Key); entry != nil {
 		d.recoverOnDemand(groupCell)
 	} else if shard.mayHide(query.Hash) {
-		return shard.getUnreported(), 0, peer.QueryDemoted
+		if missing := d.findMissingMember(shard.round); d.Network.IsDemoted(missing) && shard.isCertified() || shard.isComplete {
+			return missing, 0, peer.QueryDemoted
+		}
+		return 0, 0, peer.QueryRetry
 	} else {
-		if query.Target == d.Self && !d.isWitnessed(query.Hash) {
+		if d.isCovered(query.Target) && !d.isWitnessed(query.Hash) {
 			return 0, 0, peer.QueryRetry
 		}
 		lookup := peer.Lookup{LookupID: peer.LookupID{Hash: query.Hash}, Key: query.Key}

@@ -8,7 +8,7 @@ import (
 )
 
 // A scan over all entries follows each view, each completed shard, and each interval in which a group waits for
-// memory. It drops the entries of shards that are not complete, and queues the orphans: the groups without a master.
+// memory. It drops the entries of shards that have moved, and queues the orphans: the groups without a master.
 
 const (
 	// retryInterval is the least time between attempts to place what did not fit.
@@ -18,63 +18,89 @@ const (
 )
 
 type scanState struct {
-	position  store.Scan
-	isRunning bool
-	// dropsEntries is set for the scan that precedes the reports for incomplete shards.
-	dropsEntries bool
+	position store.Scan
+	// passCount is the number of passes left, with the running one.
+	passCount int
+	// isRecovering is set if the scan may find orphans that CountRecovering does not know.
+	isRecovering bool
 	endedAt      time.Duration
 }
 
+// requireScan calls for a whole pass that starts after now. A running one continues, so that frequent views starve no group.
+func (d *Directory) requireScan() {
+	if d.scan.passCount = 1; d.scan.position != (store.Scan{}) {
+		d.scan.passCount++
+	}
+}
+
+func (d *Directory) requireRecoveryScan() {
+	d.requireScan()
+	d.scan.isRecovering = true
+}
+
 // IsScanning reports whether ContinueScan has work.
-func (d *Directory) IsScanning() bool { return d.scan.isRunning }
+func (d *Directory) IsScanning() bool { return d.scan.passCount > 0 }
+
+// IsScanningForOrphans reports whether a view or a round may have left orphans that CountRecovering does not know yet.
+func (d *Directory) IsScanningForOrphans() bool { return d.scan.isRecovering }
 
 // ContinueScan visits entries while the work budget lasts.
 func (d *Directory) ContinueScan() {
-	for d.scan.isRunning && d.Cells.HasWorkBudget() {
+	for d.IsScanning() && d.Cells.HasWorkBudget() {
 		groups, isLast := d.Groups.ListNext(&d.scan.position, store.PartEntry)
 		for _, groupCell := range groups {
-			switch group := d.Groups.Get(groupCell); {
-			case group.Entry == 0:
-			case d.scan.dropsEntries && !d.getShard(group.Hash).isComplete:
-				d.deleteEntry(groupCell)
-			case d.getEntry(groupCell).master == d.Self:
-				d.recordOwnGroup(group.Hash)
-			default:
-				d.queueIfOrphaned(groupCell)
+			if d.Groups.Get(groupCell).Entry != 0 {
+				d.visitEntry(groupCell)
 			}
 		}
-		if isLast {
-			d.scan = scanState{endedAt: d.Now}
+		if !isLast {
+			continue
+		}
+		if d.scan.passCount--; d.scan.passCount == 0 {
+			d.scan.isRecovering, d.scan.endedAt = false, d.Now
 			d.renewCertificates()
 		}
+		d.advanceRounds()
+	}
+}
+
+func (d *Directory) visitEntry(groupCell arena.Cell) {
+	entry, hash := d.getEntry(groupCell), d.Groups.Get(groupCell).Hash
+	switch shard := d.getShard(hash); {
+	case !shard.isOpen, !shard.isComplete && shard.round.token == 0 && entry.generation.Load() == 0:
+		d.deleteEntry(groupCell)
+	case !d.isServed(entry):
+		d.recordCoveredGroup(hash)
+		d.queueIfOrphaned(groupCell)
+	case d.isCovered(entry.master):
+		d.recordCoveredGroup(hash)
 	}
 }
 
 // queueIfOrphaned takes a group whose users are all known. From then on the commit of a frozen copy fails.
 func (d *Directory) queueIfOrphaned(groupCell arena.Cell) {
 	entry := d.getEntry(groupCell)
-	if entry.state == entryOrphaned || d.MayBeRunning(entry.master) {
-		return
-	}
-	if shard := d.getShard(d.Groups.Get(groupCell).Hash); shard.isComplete && shard.absentNode == 0 {
+	if entry.state != entryOrphaned && !d.MayBeRunning(entry.master) && d.getShard(d.Groups.Get(groupCell).Hash).isComplete {
 		d.deleteClaim(groupCell) // only a takeover may rely on it
 		d.setState(groupCell, entryOrphaned)
 		d.queueOrphan(groupCell, 0)
 	}
 }
 
-// IsRetryDue reports whether it is time for another attempt at what did not fit.
-func (d *Directory) IsRetryDue() bool {
-	return !d.scan.isRunning && d.Now-d.scan.endedAt >= retryInterval+time.Duration(d.Cells.Len())*retryTimePerCell
+// isRetryDue reports whether it is time for another attempt at what did not fit.
+func (d *Directory) isRetryDue() bool {
+	return !d.IsScanning() && d.Now-d.scan.endedAt >= retryInterval+time.Duration(d.Cells.Len())*retryTimePerCell
 }
 
-// RunHousekeeping bounds the delay of postponed lookups, and tries again to place the groups that did not fit.
+// RunHousekeeping bounds the delay of postponed lookups, repeats requests for reports, and tries again what did not fit.
 func (d *Directory) RunHousekeeping() {
 	d.resumeAllLookups()
+	d.repeatOverflowedRounds()
+	d.advanceRounds()
 	if d.placedCount = 0; d.orphans.Len() == 0 {
 		d.maxOrphanCount = 0
 	}
-	if (d.unmasteredCount > 0 && d.orphans.Len() == 0 || d.witness.needsRenewal()) && d.IsRetryDue() {
-		d.scan.isRunning = true
+	if (d.unmasteredCount > 0 && d.orphans.Len() == 0 || d.witness.needsRenewal()) && d.isRetryDue() {
+		d.requireScan()
 	}
 }

@@ -2,112 +2,109 @@ package directory
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// This file rebuilds the entries of shards that have changed hands. Package recovery collects the reports.
+// This file rebuilds the entries of a shard that has changed hands from the members' reports, which round.go collects.
+// The shard serves what it can while reports are missing:
+//
+//   - A group whose master has reported it is served at once.
+//   - A group without an entry is created if a certificate shows that it has no locks; see witness.go.
+//   - A rebuild or a takeover needs all users, and so a complete shard.
 
 type shardState struct {
-	// isComplete is set while the node owns the shard and has all of its entries.
+	entryCount int32
+	// isOpen is set while the node owns the shard, and has no entry from an earlier assignment of it.
+	isOpen bool
+	// isComplete is set while the shard is open and has the reports of all members that may be running.
 	isComplete bool
-	// hasOverflowed is set if the running round of reports, and wasTooLarge if the last one, lacked memory for an
-	// entry.
+	// hasOverflowed is set if the running attempt of the round, and wasTooLarge if the last one, lacked memory for an entry.
 	hasOverflowed, wasTooLarge bool
-	// isCertified is set once the witness of the shard's demoted owner has handed it over.
-	isCertified bool
-	// absentNode, unless it is zero, is that node. It has not reported, so it may be a user of any
-	// group, and may master those in hiddenGroups. Its promotion assigns the shard anew.
-	absentNode   view.MemberID
-	hiddenGroups peer.GroupFilter
-	// predecessors lists the members that have not reported because they have exited. They count as users of each group.
-	predecessors []view.MemberID
+
+	// round is nil once no member's report is missing. The fields below apply only until then.
+	round *round
+	// hasCertificate is set once hiddenGroups includes a certificate of the previous owner, which was in previousDomain.
+	hasCertificate bool
+	previousDomain view.MemberID
+	hiddenGroups   peer.GroupFilter
+}
+
+// isCertified reports whether each group that has locks has an entry, or is in hiddenGroups.
+func (s *shardState) isCertified() bool {
+	return s.round == nil || s.hasCertificate && s.round.awaitsOnlyDomain(s.previousDomain)
 }
 
 // mayHide reports whether a group without an entry may have locks.
 func (s *shardState) mayHide(hash uint32) bool {
-	return s.hiddenGroups.Contains(hash) || len(s.predecessors) > 0 && !s.isCertified
+	return !s.isCertified() || s.hiddenGroups.Contains(hash)
 }
 
-// getUnreported returns a member for whose sake mayHide holds.
-func (s *shardState) getUnreported() view.MemberID {
-	if s.absentNode != 0 {
-		return s.absentNode
+// getPredecessors returns the members that have exited without a report. They count as users of each group.
+func (s *shardState) getPredecessors() []view.MemberID {
+	if s.round == nil {
+		return nil
 	}
-	return s.predecessors[0]
-}
-
-// updateUnreported follows a view in which a shard keeps its owner.
-func (d *Directory) updateUnreported(state *shardState) {
-	if d.IsReplaced(state.absentNode) {
-		state.predecessors = append(state.predecessors, state.absentNode)
-	}
-	state.predecessors = slices.DeleteFunc(state.predecessors, func(id view.MemberID) bool { return !d.IsAlive(id) })
-	if !d.MayBeRunning(state.absentNode) {
-		state.absentNode = 0
-	}
-	if state.absentNode == 0 && len(state.predecessors) == 0 {
-		state.isCertified, state.hiddenGroups = false, peer.GroupFilter{}
-	}
+	return s.round.predecessors
 }
 
 func (d *Directory) getShard(hash uint32) *shardState { return &d.shards[d.GetShardIndex(hash)] }
 
-// ApplyView follows the node's move from previous, and marks reassigned shards incomplete.
-// It returns the certificates that the node had received as a witness, by shard.
-func (d *Directory) ApplyView(previous *view.View) map[int]peer.GroupFilter {
-	d.incompleteCount = 0
+// ApplyView follows the node's move from the previous epoch, and starts the rounds of the shards that it has gained.
+// It returns, by shard, the certificates that the node must hand over to their new owners.
+func (d *Directory) ApplyView(previous *view.View) map[int]peer.Handover {
+	certificates := d.resetWitness(previous)
+	var gainedIndexes []int
 	for index, shard := range d.View.Shards {
-		if state := &d.shards[index]; shard != previous.Shards[index] {
-			*state = shardState{}
-		} else {
-			d.updateUnreported(state)
-		}
-		if shard.Owner == d.Self && !d.shards[index].isComplete {
-			d.incompleteCount++
+		if shard != previous.Shards[index] {
+			if d.shards[index] = (shardState{entryCount: d.shards[index].entryCount}); shard.Owner == d.Self {
+				gainedIndexes = append(gainedIndexes, index)
+			}
 		}
 	}
-	return d.resetWitness()
-}
-
-// HasIncompleteShards reports whether the node owns a shard that needs reports.
-func (d *Directory) HasIncompleteShards() bool { return d.incompleteCount > 0 }
-
-// PrepareShards starts a scan, after which the directory takes reports. It calls add for each shard that needs them.
-func (d *Directory) PrepareShards(add func(shardIndex int)) {
-	d.scan = scanState{isRunning: true, dropsEntries: true}
-	for index, shard := range d.View.Shards {
-		if shard.Owner == d.Self && !d.shards[index].isComplete {
-			d.shards[index].hasOverflowed = false
-			add(index)
-		}
-	}
+	d.startRounds(gainedIndexes)
+	d.requireRecoveryScan()
+	d.UpdateRounds()
+	return certificates
 }
 
 // handleReport enters a group of an incomplete shard.
 func (d *Directory) handleReport(sender view.MemberID, message peer.Report) {
 	shard := d.getShard(message.Hash)
-	if message.Epoch != d.View.Epoch || d.GetDirectory(message.Hash) != d.Self || shard.isComplete {
+	if d.GetShard(message.Hash) != (view.Shard{Owner: d.Self, Epoch: message.ShardEpoch}) || shard.isComplete || !shard.isOpen {
 		return
 	}
+	source := shard.round.findReporter(sender)
+	if source == nil || source.isFinished {
+		return
+	}
+	// A copy that has since migrated may still be frozen on its source, and the entries of later generations exist.
+	isMaster := message.MasterGeneration != 0 && !source.areGroupsKnown && node.GetEpoch(message.MasterGeneration) < message.ShardEpoch
 	groupCell, entry := d.findEntryByKey(message.Hash, message.Key)
-	if entry == nil {
-		if !d.Memory.CanAllocate(store.CountGroupCells(len(message.Key)), d.Memory.Records) {
-			shard.hasOverflowed = true
-			return
-		}
+	switch {
+	case entry != nil:
+	case !isMaster && (!message.IsUser || !shard.mayHide(message.Hash)):
+		return
+	case !d.Memory.CanAllocate(store.CountGroupCells(len(message.Key)), d.Memory.Records):
+		shard.hasOverflowed, source.hasOverflowed = true, true
+		shard.hiddenGroups.Add(message.Hash)
+		return
+	default:
 		groupCell, entry = d.createEntry(message.Hash, message.Key, entryPending)
+		if !isMaster || d.isCovered(sender) {
+			d.recordCoveredGroup(message.Hash)
+		}
 	}
 	if message.IsUser {
 		d.addUser(entry, sender)
 	}
-	if message.MasterGeneration == 0 {
+	if !isMaster || entry.master == sender {
 		return
 	}
-	if entry.master != 0 && entry.master != sender {
+	if entry.master != 0 {
 		panic(fmt.Sprintf("directory: members %d and %d both master group %q", entry.master, sender, message.Key))
 	}
 	d.setState(groupCell, entryMastered)
@@ -116,27 +113,17 @@ func (d *Directory) handleReport(sender view.MemberID, message peer.Report) {
 	if message.KeepsValues {
 		entry.flags |= keepsValues
 	}
-	if sender == d.Self {
-		d.recordOwnGroup(message.Hash)
-	}
+	d.resumeLookups(message.Hash)
 }
 
-// CompleteShards puts the shards into service for which every member has reported, or a witness in place of the absent node.
-func (d *Directory) CompleteShards() {
-	if d.incompleteCount == 0 {
+// handleHandover adds to what the new directory of a shard must not create. A certified shard has all that it needs.
+func (d *Directory) handleHandover(_ view.MemberID, message peer.Handover) {
+	index := int(message.ShardIndex) % len(d.shards)
+	shard := &d.shards[index]
+	if d.View.Shards[index] != (view.Shard{Owner: d.Self, Epoch: message.Epoch}) || shard.isCertified() {
 		return
 	}
-	absentNode := d.GetAbsentNode()
-	for index := range d.shards {
-		shard := &d.shards[index]
-		if d.View.Shards[index].Owner == d.Self && !shard.isComplete && (absentNode == 0 || shard.isCertified) {
-			shard.isComplete, shard.wasTooLarge = !shard.hasOverflowed, shard.hasOverflowed
-			if shard.isComplete {
-				shard.absentNode, shard.predecessors = absentNode, slices.Clone(d.Network.Replaced)
-				d.incompleteCount--
-			}
-		}
+	if shard.hiddenGroups.Unite(message.Groups); message.IsCertified && shard.round.acceptsCertificates {
+		shard.hasCertificate, shard.previousDomain = true, message.Domain
 	}
-	d.scan = scanState{isRunning: d.scan.isRunning || d.stateCounts[entryPending] > 0, endedAt: d.Now}
-	d.resumeAllLookups()
 }

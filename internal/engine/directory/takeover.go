@@ -23,7 +23,7 @@ type claim struct {
 // handleClaim is a compare-and-swap on the generation. Without memory for the bound, the entry claims everything.
 func (d *Directory) handleClaim(sender view.MemberID, message peer.Claim) {
 	groupCell, entry := d.findEntry(message.Reference, entryMastered)
-	if entry == nil || !d.getShard(message.Hash).isComplete {
+	if entry == nil || !d.getShard(message.Hash).isOpen {
 		return
 	}
 	d.deleteClaim(groupCell)
@@ -58,7 +58,7 @@ func (d *Directory) recoverOnDemand(groupCell arena.Cell) {
 func (d *Directory) takeOver(groupCell arena.Cell) {
 	entry, hash := d.getEntry(groupCell), d.Groups.Get(groupCell).Hash
 	if !d.Network.IsDemoted(entry.master) || d.IsReplaced(entry.master) || entry.state != entryMastered || entry.flags&keepsValues != 0 ||
-		d.getShard(hash).absentNode != 0 || !d.Network.HasCredit(entry.master, network.Reply) {
+		!d.getShard(hash).isComplete || !d.Network.HasCredit(entry.master, network.Reply) {
 		return
 	}
 	bound, users := d.claims[groupCell], d.listUsers(groupCell)
@@ -82,7 +82,7 @@ func (d *Directory) takeOver(groupCell arena.Cell) {
 func (d *Directory) handleInquiry(sender view.MemberID, message peer.Inquiry) {
 	shard := d.getShard(message.Hash)
 	switch groupCell, entry := d.findGeneration(message.Reference); {
-	case !shard.isComplete:
+	case !shard.isOpen:
 	case entry != nil:
 		d.recoverOnDemand(groupCell)
 	case !shard.mayHide(message.Hash):

@@ -59,7 +59,7 @@ func (d *Directory) addUser(entry *entryRecord, user view.MemberID) {
 
 // listUsers returns a group's live users. The next call overwrites the result.
 func (d *Directory) listUsers(groupCell arena.Cell) peer.MemberList {
-	entry, predecessors := d.getEntry(groupCell), d.getShard(d.Groups.Get(groupCell).Hash).predecessors
+	entry, predecessors := d.getEntry(groupCell), d.getShard(d.Groups.Get(groupCell).Hash).getPredecessors()
 	d.userBuffer = d.userBuffer[:0]
 	if entry.flags&hasUnlistedUsers != 0 {
 		for _, member := range d.View.Members {

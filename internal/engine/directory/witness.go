@@ -10,12 +10,15 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// A demoted node's shards are rebuilt without its reports. The other members report the groups that they master, so
-// only those that the node masters itself could be missed. Its witness, the next member of the view, therefore
-// has a certificate for each of its shards that lists those groups, and hands them over if the next view demotes it.
+// A shard that has changed hands creates groups while reports are missing, if it can tell that they have no locks.
+// Each member reports the groups that it masters, so only those of the missing servers, and those without a master, could
+// be missed. A directory therefore has a certificate for each of its shards, which lists the groups without a master and
+// those of the covered servers: the servers of its own failure domain, and the demoted ones. It hands that over if the next
+// view moves the shard, and so does its witness, a server that is not covered. The new directory then needs only the
+// reports of the other servers.
 //
-// Once it has sent a certificate, the node masters no further group of the shard before the witness has processed a
-// new one. A witness that has made the handover acknowledges in a later epoch, and the node then loses the shard first.
+// Once it has sent a certificate, the node gives a covered server no further group of the shard before the witness has processed
+// a new one. A witness that has made the handover acknowledges in a later epoch, and the node then loses the shard first.
 
 const (
 	// minWitnessedMemberCount is the size of the smallest cluster in which a member can be demoted.
@@ -26,12 +29,14 @@ const (
 
 // certificate is the state of one of the node's own shards.
 type certificate struct {
-	// groups contains those that the node masters or is about to. The running or next scan replaces it by scanned.
+	// groups contains those that a covered server masters or is about to. The running or next scan replaces it by scanned.
 	groups, scanned peer.GroupFilter
 	// offset is the position in the link to the witness after the last addition.
 	offset uint64
 	// epoch is that of the last certificate that has been sent.
 	epoch uint32
+	// isRenewed is set from the end of a scan until its result has been sent.
+	isRenewed bool
 }
 
 // witnessedStep is a lookup or a commit that waits until the witness has processed offset.
@@ -39,34 +44,108 @@ type witnessedStep struct {
 	offset uint64
 	lookup peer.LookupID
 	commit peer.Commit
+	sender view.MemberID // of commit
 }
 
 type witnessState struct {
 	// member is the node's witness, or zero if the view calls for no certificates.
 	member       view.MemberID
+	covered      []view.MemberID // sorted
 	certificates map[int]*certificate
-	// unsentCount is the number of shards, from index zero, that Certify has yet to visit.
-	unsentCount int
-	addedCount  int
-	waiting     container.Queue[witnessedStep]
+	// unvisitedCount is the number of shards, from index zero, that Certify has yet to visit.
+	unvisitedCount int
+	addedCount     int
+	waiting        container.Queue[witnessedStep]
 	// received holds the certificates of the present epoch that the node has as a witness.
 	received map[int]peer.GroupFilter
 }
 
-// resetWitness starts the certificates of a new view, and returns those that the node received in the previous one.
-func (d *Directory) resetWitness() (received map[int]peer.GroupFilter) {
-	state, members := &d.witness, d.View.Members
-	received, state.received = state.received, make(map[int]peer.GroupFilter)
-	state.member, state.unsentCount = 0, 0
-	for state.waiting.Len() > 0 {
-		d.resumeWitnessedStep(state.waiting.Pop())
+// resetWitness starts the certificates of a new epoch. It returns the handovers of those of the previous epoch whose shards have moved.
+func (d *Directory) resetWitness(previous *view.View) map[int]peer.Handover {
+	state := &d.witness
+	for index, own := range state.certificates {
+		if own.epoch == previous.Epoch {
+			state.received[index] = own.groups
+		}
 	}
-	maps.DeleteFunc(state.certificates, func(index int, _ *certificate) bool { return d.View.Shards[index].Owner != d.Self })
-	if d.AllowsDemotion && len(members) >= minWitnessedMemberCount && len(d.Network.Demoted) == 0 {
-		index := slices.IndexFunc(members, func(member view.Member) bool { return member.ID == d.Self })
-		state.member = members[(index+1)%len(members)].ID
+	valid, byOwner := make(map[int]peer.Handover), make(map[view.MemberID]peer.Handover)
+	for index, groups := range state.received {
+		if d.View.Epoch != previous.Epoch+1 || d.View.Shards[index].Epoch != d.View.Epoch {
+			continue
+		}
+		owner := previous.Shards[index].Owner
+		handover, isKnown := byOwner[owner]
+		if !isKnown {
+			handover.Domain, handover.IsCertified = findCoveredDomain(previous, d.View, owner)
+			byOwner[owner] = handover
+		}
+		if handover.Groups = groups; handover.IsCertified {
+			valid[index] = handover
+		}
 	}
-	return received
+	state.received, state.unvisitedCount = make(map[int]peer.GroupFilter), 0
+	for range state.waiting.Len() {
+		step := state.waiting.Pop()
+		step.offset = 0
+		state.waiting.Push(step)
+	}
+	maps.DeleteFunc(state.certificates, func(index int, _ *certificate) bool { return d.View.Shards[index] != previous.Shards[index] })
+	d.chooseWitness()
+	return valid
+}
+
+// findCoveredDomain returns the failure domain of next that the certificates of owner in previous cover. They are not
+// valid if next lacks a server that they do not cover, since nobody will report its groups, or if that domain includes one.
+func findCoveredDomain(previous, next *view.View, owner view.MemberID) (covered view.MemberID, isValid bool) {
+	nextDomains := make(map[view.MemberID]view.MemberID, len(next.Members))
+	for index, domain := range view.ComputeDomains(next.Members) {
+		nextDomains[next.Members[index].ID] = domain
+	}
+	domains := view.ComputeDomains(previous.Members)
+	ownerDomain := domains[slices.IndexFunc(previous.Members, func(server view.Member) bool { return server.ID == owner })]
+	for index, server := range previous.Members {
+		if domains[index] == ownerDomain {
+			covered = max(covered, nextDomains[server.ID])
+		}
+	}
+	for index, server := range previous.Members {
+		if domain := nextDomains[server.ID]; domains[index] != ownerDomain && !server.IsDemoted() && (domain == 0 || domain == covered) {
+			return 0, false
+		}
+	}
+	return covered, true
+}
+
+// chooseWitness gives the servers of a failure domain different witnesses among the servers that follow them.
+func (d *Directory) chooseWitness() {
+	state, servers := &d.witness, d.View.Members
+	state.member, state.covered = 0, nil
+	ownIndex := slices.IndexFunc(servers, func(server view.Member) bool { return server.ID == d.Self })
+	if !d.AllowsDemotion || len(servers) < minWitnessedMemberCount || ownIndex < 0 {
+		return
+	}
+	var covered, candidates []view.MemberID
+	domains, rank := view.ComputeDomains(servers), 0
+	for offset := range servers {
+		index := (ownIndex + offset) % len(servers)
+		if domains[index] != domains[ownIndex] && !servers[index].IsDemoted() {
+			candidates = append(candidates, servers[index].ID)
+			continue
+		}
+		if covered = append(covered, servers[index].ID); index < ownIndex && domains[index] == domains[ownIndex] {
+			rank++
+		}
+	}
+	if len(candidates) > 0 {
+		slices.Sort(covered)
+		state.member, state.covered = candidates[rank%len(candidates)], covered
+	}
+}
+
+// isCovered reports whether the node's certificates must list the groups that a server masters.
+func (d *Directory) isCovered(id view.MemberID) bool {
+	_, isFound := slices.BinarySearch(d.witness.covered, id)
+	return isFound
 }
 
 func (d *Directory) getCertificate(shardIndex int) *certificate {
@@ -76,8 +155,11 @@ func (d *Directory) getCertificate(shardIndex int) *certificate {
 	return d.witness.certificates[shardIndex]
 }
 
-// recordOwnGroup notes that the node masters a group of its own shards.
-func (d *Directory) recordOwnGroup(hash uint32) {
+// recordCoveredGroup notes that a covered server masters a group of the node's shards, or that no server does.
+func (d *Directory) recordCoveredGroup(hash uint32) {
+	if d.witness.member == 0 {
+		return
+	}
 	current := d.getCertificate(d.GetShardIndex(hash))
 	current.groups.Add(hash)
 	current.scanned.Add(hash)
@@ -91,27 +173,24 @@ func (s *witnessState) needsRenewal() bool {
 // renewCertificates follows each scan.
 func (d *Directory) renewCertificates() {
 	for _, current := range d.witness.certificates {
-		current.groups, current.scanned = current.scanned, peer.GroupFilter{}
+		current.groups, current.scanned, current.isRenewed = current.scanned, peer.GroupFilter{}, true
 	}
-	if d.witness.addedCount = 0; d.witness.member != 0 {
-		d.witness.unsentCount = len(d.shards)
-	}
+	d.witness.addedCount, d.witness.unvisitedCount = 0, len(d.shards)
 }
 
 // CanCertify reports whether Certify has work.
-func (d *Directory) CanCertify() bool { return d.witness.unsentCount > 0 && d.isReadyToCertify() }
-
-// isReadyToCertify requires that every group has a master, since nobody might report one that lacks it.
-func (d *Directory) isReadyToCertify() bool {
-	return !d.scan.isRunning && d.CountRecovering() == 0 && d.Network.HasCredit(d.witness.member, network.Bulk)
+func (d *Directory) CanCertify() bool {
+	return d.witness.unvisitedCount > 0 && d.witness.member != 0 && !d.IsScanning() && d.Network.HasCredit(d.witness.member, network.Bulk)
 }
 
 // Certify sends the certificates of the node's shards, while the work budget lasts.
 func (d *Directory) Certify() {
 	for state := &d.witness; d.CanCertify() && d.Cells.HasWorkBudget(); {
-		state.unsentCount--
-		if d.View.Shards[state.unsentCount].Owner == d.Self {
-			d.sendCertificate(state.unsentCount, network.Batched)
+		state.unvisitedCount--
+		if index := state.unvisitedCount; d.shards[index].isOpen && d.shards[index].isCertified() {
+			if current := d.getCertificate(index); current.isRenewed || current.epoch != d.View.Epoch {
+				d.sendCertificate(index, network.Batched)
+			}
 		}
 	}
 }
@@ -121,6 +200,8 @@ func (d *Directory) sendCertificate(shardIndex int, timing network.Timing) {
 	if current.epoch != d.View.Epoch {
 		current.epoch, current.offset = d.View.Epoch, 0
 	}
+	current.isRenewed = false
+	current.groups.Unite(d.shards[shardIndex].hiddenGroups)
 	groups := peer.ShardGroups{Epoch: current.epoch, ShardIndex: uint16(shardIndex), Groups: current.groups}
 	d.Cells.AddWork(1)
 	network.SendAs(d.Network, d.witness.member, network.Bulk, timing, peer.Certificate{ShardGroups: groups})
@@ -132,7 +213,7 @@ func (d *Directory) handleCertificate(_ view.MemberID, message peer.Certificate)
 	}
 }
 
-// isWitnessed reports whether the node may become the master of a group of its own shards. If not, it tells the witness.
+// isWitnessed reports whether a covered server may become the master of a group of the node's shards. If not, it tells the witness.
 func (d *Directory) isWitnessed(hash uint32) bool {
 	state, current := &d.witness, d.getCertificate(d.GetShardIndex(hash))
 	switch {
@@ -141,7 +222,7 @@ func (d *Directory) isWitnessed(hash uint32) bool {
 	case current.groups.Contains(hash):
 		return d.Network.HasProcessed(state.member, current.offset)
 	case d.canAwaitWitness():
-		d.recordOwnGroup(hash)
+		d.recordCoveredGroup(hash)
 		d.sendCertificate(d.GetShardIndex(hash), network.Immediate)
 		current.offset = d.Network.RequestAcknowledgement(state.member)
 		state.addedCount++
@@ -184,18 +265,9 @@ func (d *Directory) ResumeWitnessed() {
 }
 
 func (d *Directory) resumeWitnessedStep(step witnessedStep) {
-	if step.commit.Generation != 0 {
-		network.Send(d.Network, d.Self, step.commit)
-	} else {
+	if step.sender == 0 {
 		d.sendRetry(step.lookup, peer.RetryPostponed)
-	}
-}
-
-// handleHandover adds to what the new directory of a demoted node's shard must not create.
-func (d *Directory) handleHandover(_ view.MemberID, message peer.Handover) {
-	index := int(message.ShardIndex) % len(d.shards)
-	if shard := &d.shards[index]; message.Epoch == d.View.Epoch && d.View.Shards[index].Owner == d.Self {
-		shard.hiddenGroups.Unite(message.Groups)
-		shard.isCertified = shard.isCertified || message.IsCertified
+	} else if d.MayBeRunning(step.sender) {
+		d.handleCommit(step.sender, step.commit)
 	}
 }

@@ -16,19 +16,5 @@ func (m *Master) canOutlastDirectory(current *transition) bool {
 // CanReport reports false while PrepareReport needs the answer of a copy's target. cell may be zero.
 func (m *Master) CanReport(cell arena.Cell) bool {
 	current := m.transitions[cell]
-	return current == nil || !current.isUnreported() || !current.outgoing.mayBeActivated || current.peer == m.GetAbsentNode()
-}
-
-// prepareFrozenReport reports false if the target of a copy that has outlasted its directory may have activated its own.
-// The round then runs without that target, whose return starts another.
-func (m *Master) prepareFrozenReport(cell arena.Cell) bool {
-	switch current := m.transitions[cell]; {
-	case current == nil || !current.isUnreported():
-	case !current.outgoing.mayBeActivated:
-		current.outgoing.isUnreported = false
-	default:
-		m.addDroppedGroup(cell, m.superseded.droppedAtView)
-		return false
-	}
-	return true
+	return current == nil || !current.isUnreported() || !current.outgoing.mayBeActivated
 }

@@ -15,7 +15,7 @@ type supersededState struct {
 	// last directory. Its copies from before the given epoch are discarded and not reported.
 	doubtfulEpochs map[int]uint32
 	// Nobody may report these groups, by shard, since the node has dropped a copy without the directory's
-	// knowledge: at the last change of view, or as a partial copy at any time.
+	// knowledge: since the last move of the shard, or as a partial copy at any time.
 	droppedAtView, abandoned map[int]peer.GroupFilter
 }
 
@@ -36,9 +36,11 @@ func (m *Master) abortAnyMigration(cell arena.Cell) {
 
 // PrepareView precedes the node's move to next.
 func (m *Master) PrepareView(next *view.View) {
-	m.superseded.droppedAtView = make(map[int]peer.GroupFilter)
 	for index, shard := range m.View.Shards {
-		if shard != next.Shards[index] && !m.KnowsTakeoversOf(shard.Owner, next) {
+		if shard == next.Shards[index] {
+			continue
+		}
+		if delete(m.superseded.droppedAtView, index); !m.KnowsTakeoversOf(shard.Owner, next) {
 			m.superseded.doubtfulEpochs[index] = next.Epoch
 		}
 	}
@@ -65,10 +67,13 @@ func (m *Master) GetDroppedGroups(shardIndex int) peer.GroupFilter {
 }
 
 // PrepareReport returns the generation under which a new directory must list the node as the master of a copy, which
-// may be zero, or zero. No other copy of a frozen one that it reports has been active.
+// may be zero, or zero. CanReport must hold, so that no other copy of a frozen one has been active.
 func (m *Master) PrepareReport(cell arena.Cell) (generation uint64, mayHaveValues bool) {
-	if cell == 0 || m.GetCopy(cell).State > Frozen || !m.prepareFrozenReport(cell) {
+	if cell == 0 || m.GetCopy(cell).State > Frozen {
 		return 0, false
+	}
+	if current := m.transitions[cell]; current != nil && current.isUnreported() {
+		current.outgoing.isUnreported = false
 	}
 	groupCopy, current := m.GetCopy(cell), m.claims.byCopy[cell]
 	reference := m.GetReference(groupCopy)

@@ -130,6 +130,7 @@ func (m *Master) applyMembers(previousEpoch uint32, hasRemoved bool) {
 		switch {
 		case hasShardMoved && m.canOutlastDirectory(current):
 			current.outgoing.isUnreported, current.mustRecommit = true, current.mustRecommit || current.isCommitSent
+			m.addDroppedGroup(current.cell, m.superseded.droppedAtView) // its report may come late
 			m.abortMigration(current)
 		case hasShardMoved && groupCopy.State != Active, current.isUnreported() && !m.MayBeRunning(current.peer):
 			// The old directory may or may not have committed another copy.

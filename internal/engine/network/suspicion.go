@@ -125,6 +125,12 @@ func (n *Network) HasReceivedUpTo(id view.MemberID, epoch uint32) bool {
 	return id == n.self || found != nil && found.frameEpoch >= epoch
 }
 
+// HasRecentFrame reports whether id is the node itself, or a peer whose last frame is at most maxAge old.
+func (n *Network) HasRecentFrame(id view.MemberID, maxAge time.Duration) bool {
+	found := n.findMember(id)
+	return id == n.self || found != nil && found.frameEpoch != 0 && *n.now-found.frameAt <= maxAge
+}
+
 // Probe is RequestAcknowledgement, unless the member has just sent a frame or has one to answer.
 // It returns the argument for HasProcessed.
 func (n *Network) Probe(id view.MemberID) (offset uint64) {

@@ -26,19 +26,3 @@ func (n *Node) KnowsTakeoversOf(directory view.MemberID, next *view.View) bool {
 	epoch := computeServiceEpoch(next.FindMember(n.Self))
 	return epoch == 0 || n.Network.HasReceivedUpTo(directory, epoch)
 }
-
-// GetWitnessedNode returns the member that the present view has demoted or replaced, if no other is demoted, or zero.
-func (n *Node) GetWitnessedNode() view.MemberID {
-	if demoted := n.Network.Demoted; len(demoted) == 1 && n.View.FindMember(demoted[0]).DemotedEpoch == n.View.Epoch {
-		return demoted[0]
-	}
-	return 0
-}
-
-// GetAbsentNode is GetWitnessedNode for a member that may still be running.
-func (n *Node) GetAbsentNode() view.MemberID {
-	if len(n.Network.Replaced) > 0 {
-		return 0
-	}
-	return n.GetWitnessedNode()
-}

@@ -45,6 +45,9 @@ type Config struct {
 	// ClaimsEagerly has a master narrow its claim at each request of another node, without delay. It gains nothing
 	// but races, which a simulation needs; see journal/takeover.md.
 	ClaimsEagerly bool
+	// RelaysEagerly has a small cluster relay the requests of its rounds as a large one does. It gains nothing
+	// but races, which a simulation needs; see journal/rounds.md.
+	RelaysEagerly bool
 }
 
 // MaxCapGrowth is the factor by which the cap can be raised while the node runs.

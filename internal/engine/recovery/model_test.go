@@ -14,11 +14,13 @@ import (
 // interaction that does not happen. Package sim checks the engine itself, with messages in transit.
 
 const (
-	modelNodeCount = 4
-	noNode         = -1
+	modelNodeCount         = 4
+	defaultGenerationCount = 2
+	noNode                 = -1
 )
 
-var maxGenerationCount = flag.Int("generation-count", 2, "the most creations, rebuilds and migrations in one execution of the model")
+var maxGenerationCount = flag.Int("generation-count", defaultGenerationCount,
+	"the most creations, rebuilds and migrations in one execution of the model; above the default, the large scenarios run too")
 
 var modelRacks = [modelNodeCount]int{0, 0, 1, 2}
 
@@ -441,8 +443,11 @@ func parseViews(changes string) []modelView {
 
 // modelScenarios have up to two failures. Node 0 is the first directory.
 var modelScenarios = []string{
-	"d01>2 r01", "d0>3 r3>2", "d0>2 r3", "r03>2", "n>3 r2", "n d0>2", "n>2 d3", "d3 d0>2", "d1 n>2", "r1 r0>3", "d0>2 d2>3", "d0>2 p0>0", "d01>3 n>2",
+	"d01>2 r01", "d0>3 r3>2", "r03>2", "d3 d0>2", "d1 n>2", "r1 r0>3",
 }
+
+// largeModelScenarios have up to 12 million states each.
+var largeModelScenarios = []string{"d0>2 r3", "n>3 r2", "n d0>2", "n>2 d3", "d0>2 d2>3", "d0>2 p0>0", "d01>3 n>2"}
 
 // searchScenario starts without the group, and with each master of it, whose lock is free or held by node 1 or 3.
 func searchScenario(changes string, omittedRule rule) (checked *model, stateCount int, counterexample error) {
@@ -465,7 +470,11 @@ func searchScenario(changes string, omittedRule rule) (checked *model, stateCoun
 }
 
 func TestModelOfRounds(t *testing.T) {
-	for _, changes := range modelScenarios {
+	scenarios := modelScenarios
+	if *maxGenerationCount > defaultGenerationCount {
+		scenarios = slices.Concat(scenarios, largeModelScenarios)
+	}
+	for _, changes := range scenarios {
 		t.Run(changes, func(t *testing.T) {
 			t.Parallel()
 			checked, stateCount, err := searchScenario(changes, "")

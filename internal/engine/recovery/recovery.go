@@ -1,15 +1,12 @@
 // Package recovery leads the three roles through a change of view.
 //
 // The groups of a dead master need nothing from here: their directories have them rebuilt from their users. A
-// directory shard that has changed hands needs a round, in which every member reports what it has of the shard's
-// groups (report.go). A member with nothing to report sends nothing, and a barrier (barrier.go) tells the
-// directories when they have every report. Each view starts a round, and replaces an unfinished one.
-// The round of a view that demotes a node runs without that absent node, for which its witness reports.
-// No round waits for a member that has a successor.
+// directory shard that has changed hands needs a round, in which its new directory asks every member what it has of
+// the shard's groups. Package directory tracks the rounds. This package answers their requests (report.go), and relays
+// requests and empty answers between nodes that have no link in use, so that a round does not connect every pair.
 package recovery
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -22,24 +19,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// The steps of a round. The barrier counts on through all rounds of a view.
-const (
-	stepStarted  = iota
-	stepPrepared // the directories have dropped the old entries, and named their incomplete shards
-	stepReported // those shards have their entries
-	stepsPerRound
-)
-
-// phase is the node's own work in a round.
-type phase uint8
-
-const (
-	phaseIdle phase = iota
-	phasePreparing
-	phaseWaiting
-	phaseReporting
-)
-
 // Recovery is the recovery protocol of one node.
 type Recovery struct {
 	*node.Node
@@ -47,15 +26,7 @@ type Recovery struct {
 	master    *master.Master
 	directory *directory.Directory
 
-	phase     phase
-	firstStep uint32
-	shards    shardSet
-	reports   reportState
-	barrier   barrierState
-	// certificates holds those of the view's absent node, by shard, if the node is its witness.
-	certificates map[int]peer.GroupFilter
-	// isNextRequested is set once the node has asked for another round.
-	isNextRequested bool
+	reporter reporter
 
 	// removedAt is the time of the last removal. Duration is zero until the node's part of that recovery has ended.
 	removedAt, Duration time.Duration
@@ -65,8 +36,9 @@ type Recovery struct {
 // New returns the recovery protocol of the roles of host, and registers its message handlers there.
 func New(host *node.Node, r *requester.Requester, m *master.Master, d *directory.Directory) *Recovery {
 	created := &Recovery{Node: host, requester: r, master: m, directory: d}
-	peer.Handle(&host.Router, created.handleArrived)
-	peer.Handle(&host.Router, created.handleReached)
+	created.reporter = reporter{Node: host, requester: r, master: m}
+	peer.Handle(&host.Router, created.handleReportRequest)
+	peer.Handle(&host.Router, created.handleReportEnd)
 	return created
 }
 
@@ -91,83 +63,35 @@ func (r *Recovery) ApplyView(next *view.View) {
 		r.requester.StartRelocation()
 	}
 	r.master.ApplyView(previous.Epoch, hasRemoved)
-	r.certificates = r.directory.ApplyView(previous)
-	r.dropInvalidCertificates(previous, hasRemoved)
-	if r.IsWorker {
-		return
+	r.reporter.applyView(previous, r.directory.ApplyView(previous))
+}
+
+// handleReportRequest drops a request that it cannot relay, since the directory repeats it.
+func (r *Recovery) handleReportRequest(sender view.MemberID, message peer.ReportRequest) {
+	if message.Reporter == r.Self {
+		r.reporter.addRequest(sender, message)
+	} else if r.Network.HasCredit(message.Reporter, network.Reply) {
+		network.Send(r.Network, message.Reporter, message)
 	}
-	r.resetBarrier()
-	r.startRound(0)
 }
 
-// dropInvalidCertificates keeps the certificates that name every group of their shard that no member will report.
-// A certificate lists only the groups that its sender mastered in the previous epoch. So that sender must be the
-// witnessed node, and all other masters must still be members.
-func (r *Recovery) dropInvalidCertificates(previous *view.View, hasRemoved bool) {
-	witnessed := r.GetWitnessedNode()
-	maps.DeleteFunc(r.certificates, func(index int, _ peer.GroupFilter) bool {
-		return r.View.Epoch != previous.Epoch+1 || hasRemoved || previous.Shards[index].Owner != witnessed
-	})
-}
-
-func (r *Recovery) startRound(firstStep uint32) {
-	r.phase, r.firstStep, r.isNextRequested = phasePreparing, firstStep, false
-	r.shards, r.reports = nil, reportState{offsets: make(map[view.MemberID]uint64)}
-	r.directory.PrepareShards(r.shards.add)
-}
-
-// advanceRound acts on the news that all members have finished a step.
-func (r *Recovery) advanceRound(step uint32) {
-	switch step % stepsPerRound {
-	case stepStarted:
-		r.startRound(step)
-	case stepPrepared:
-		r.phase = phaseReporting
-	case stepReported:
-		r.phase = phaseIdle
-		r.directory.CompleteShards()
+func (r *Recovery) handleReportEnd(_ view.MemberID, message peer.ReportEnd) {
+	if message.Directory == r.Self {
+		r.directory.EndReports(message)
+	} else if r.Network.HasCredit(message.Directory, network.Reply) {
+		network.Send(r.Network, message.Directory, message)
 	}
 }
 
 // CanContinue reports whether Continue has work.
-func (r *Recovery) CanContinue() bool {
-	switch r.phase {
-	case phasePreparing:
-		return !r.directory.IsScanning()
-	case phaseReporting:
-		return r.canReport()
-	default:
-		return r.isTiming && r.CountRecovering() == 0
-	}
-}
+func (r *Recovery) CanContinue() bool { return r.reporter.canContinue() || r.hasFinishedTiming() }
 
-// Continue does the node's next work in the round, while the work budget lasts.
+func (r *Recovery) hasFinishedTiming() bool { return r.isTiming && r.CountRecovering() == 0 }
+
+// Continue sends the node's reports while the work budget lasts.
 func (r *Recovery) Continue() {
-	switch r.phase {
-	case phasePreparing:
-		r.finishStep(stepPrepared)
-	case phaseReporting:
-		if r.continueReports() {
-			r.finishStep(stepReported)
-		}
-	default:
+	if r.reporter.continueReports(); r.hasFinishedTiming() {
 		r.isTiming, r.Duration = false, max(r.Now-r.removedAt, 1)
-	}
-}
-
-func (r *Recovery) finishStep(step uint32) {
-	r.phase = phaseWaiting
-	network.Send(r.Network, r.Self, peer.Arrived{BarrierStep: r.describeStep(r.firstStep + step)})
-}
-
-// RunHousekeeping asks for another round if a shard did not fit in the last.
-func (r *Recovery) RunHousekeeping() {
-	if r.phase == phaseIdle && !r.isNextRequested && r.directory.HasIncompleteShards() && r.directory.IsRetryDue() &&
-		r.GetAbsentNode() == 0 {
-		r.isNextRequested = true
-		network.Send(r.Network, r.barrier.root, peer.Reached{
-			BarrierStep: r.describeStep(r.barrier.reachedStep + 1),
-		})
 	}
 }
 
@@ -175,7 +99,7 @@ func (r *Recovery) RunHousekeeping() {
 // It is at least one while the node has other work for a change of view.
 func (r *Recovery) CountRecovering() int {
 	count := r.directory.CountRecovering()
-	if r.phase != phaseIdle || r.master.IsPurging() || r.requester.IsRelocating() {
+	if r.directory.IsScanningForOrphans() || r.reporter.isScanning() || r.master.IsPurging() || r.requester.IsRelocating() {
 		return max(count, 1)
 	}
 	return count

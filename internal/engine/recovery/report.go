@@ -1,142 +1,294 @@
 package recovery
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/requester"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// This file holds a member's side of a round. It runs in slices, so that a large node keeps serving its clients.
+// This file holds a member's side of the rounds. It runs in slices, so that a large node keeps serving its clients.
+// All requests share one pass over the node's groups. One that arrives later has a pass of its own until that has
+// caught up, and so does one whose directory has fallen silent, which therefore delays no other.
 
-type reportState struct {
-	scan       store.Scan
-	hasScanned bool
-	// handedCount is the number of shards that sendHandovers has visited.
-	handedCount int
-	// groups holds the scanned groups that are still to be reported.
-	groups []arena.Cell
-	// offsets has each directory that has been sent a report. Once all are
-	// sent, it gives the offset up to which the directory must process the link.
-	offsets   map[view.MemberID]uint64
-	isFlushed bool
-	// blockedOn is the directory for whose credit or acknowledgement the reports last waited.
+// request is a directory's request for the node's reports.
+type request struct {
+	peer.RoundID
+	// shard is the assignment of the requested shards, and shardIndexes has those that sendHandovers has yet to visit.
+	shard        view.Shard
+	shardIndexes []int
+	// replyTo is the relay that has brought the request, or the directory once anything has been sent to that.
+	replyTo view.MemberID
+	// pass is nil once the request's pass has ended, and then isScanned is set once the directory has been told.
+	pass      *pass
+	isScanned bool
+	// frozenGroups holds the groups whose report needs the answer of a migration's target.
+	frozenGroups []arena.Cell
+}
+
+type pass struct {
+	position store.Scan
+	requests []*request
+	// stalledOn, unless it is zero, is the directory without whose credit the pass does not run.
+	stalledOn view.MemberID
+}
+
+// reporter answers the requests of all directories.
+type reporter struct {
+	*node.Node
+	requester *requester.Requester
+	master    *master.Master
+	// certificates holds those that the node has yet to hand over, by shard.
+	certificates map[int]peer.Handover
+
+	requests []*request
+	byShard  []*request // nil without requests
+	passes   []*pass
+	// groups holds those that running has listed up to nextPosition, and has yet to report.
+	running      *pass
+	groups       []arena.Cell
+	nextPosition store.Scan
+	// blockedOn is the directory for whose credit running waits.
 	blockedOn view.MemberID
 }
 
-func (r *Recovery) canReport() bool {
-	state := &r.reports
-	if state.isFlushed {
-		return r.Network.HasProcessed(state.blockedOn, state.offsets[state.blockedOn])
-	}
-	return r.Network.HasCredit(state.blockedOn, network.Bulk) &&
-		(len(state.groups) == 0 || r.master.CanReport(r.Groups.Check(state.groups[len(state.groups)-1]).Copy))
-}
-
-// continueReports reports whether every directory has processed the node's reports.
-func (r *Recovery) continueReports() bool {
-	state := &r.reports
-	if len(r.shards) > 0 && (!r.sendReports() || !r.sendHandovers()) {
-		return false
-	}
-	directories := slices.Sorted(maps.Keys(state.offsets))
-	if !state.isFlushed {
-		state.isFlushed = true
-		for _, id := range directories {
-			state.offsets[id] = r.Network.RequestAcknowledgement(id)
+// addRequest ignores a request for shards that have moved again, and a repeated one that is still unanswered.
+func (r *reporter) addRequest(sender view.MemberID, message peer.ReportRequest) {
+	added := &request{RoundID: message.RoundID, shard: view.Shard{Owner: message.Directory, Epoch: message.ShardEpoch}, replyTo: sender}
+	if index := slices.IndexFunc(r.requests, func(other *request) bool { return other.shard == added.shard }); index >= 0 {
+		if earlier := r.requests[index]; int32(added.Token-earlier.Token) > 0 {
+			r.deleteRequest(earlier)
+		} else {
+			if earlier.replyTo != earlier.Directory {
+				earlier.replyTo = sender
+			}
+			return
 		}
 	}
-	for _, id := range directories {
-		if !r.Network.HasProcessed(id, state.offsets[id]) {
-			state.blockedOn = id
+	for index, shard := range r.View.Shards {
+		if shard == added.shard {
+			added.shardIndexes = append(added.shardIndexes, index)
+		}
+	}
+	if len(added.shardIndexes) == 0 {
+		return
+	}
+	if r.byShard == nil {
+		r.byShard = make([]*request, len(r.View.Shards))
+	}
+	for _, index := range added.shardIndexes {
+		r.byShard[index] = added
+	}
+	r.requests = append(r.requests, added)
+	r.startPass(added, store.Scan{}, 0)
+}
+
+func (r *reporter) startPass(only *request, position store.Scan, stalledOn view.MemberID) {
+	only.pass = &pass{position: position, requests: []*request{only}, stalledOn: stalledOn}
+	r.passes = append(r.passes, only.pass)
+}
+
+func (r *reporter) leavePass(leaving *request) {
+	left := leaving.pass
+	if leaving.pass = nil; left == nil {
+		return
+	}
+	if left.requests = slices.DeleteFunc(left.requests, func(other *request) bool { return other == leaving }); len(left.requests) == 0 {
+		r.passes = slices.DeleteFunc(r.passes, func(other *pass) bool { return other == left })
+		if r.running == left {
+			r.running, r.blockedOn = nil, 0
+		}
+	}
+}
+
+// deleteRequest leaves the request in byShard, where it has no effect without a pass.
+func (r *reporter) deleteRequest(deleted *request) {
+	r.leavePass(deleted)
+	if r.requests = slices.DeleteFunc(r.requests, func(other *request) bool { return other == deleted }); len(r.requests) == 0 {
+		r.byShard, r.groups = nil, nil
+	}
+}
+
+// applyView follows the move from the previous epoch, and takes the certificates of the shards that have moved.
+func (r *reporter) applyView(previous *view.View, certificates map[int]peer.Handover) {
+	for index, handover := range r.certificates {
+		if r.View.Shards[index] == previous.Shards[index] {
+			certificates[index] = handover
+		}
+	}
+	r.certificates = certificates
+	hasShards := make(map[*request]bool, len(r.requests))
+	for index, current := range r.byShard {
+		if current != nil && current.shard == r.View.Shards[index] {
+			hasShards[current] = true
+		} else {
+			r.byShard[index] = nil
+		}
+	}
+	for _, current := range slices.Clone(r.requests) {
+		if !hasShards[current] {
+			r.deleteRequest(current)
+		}
+	}
+}
+
+// isScanning reports whether a pass is unfinished that does not wait for a silent directory.
+func (r *reporter) isScanning() bool { return slices.ContainsFunc(r.passes, r.canRun) }
+
+func (r *reporter) canRun(checked *pass) bool {
+	return r.Network.HasCredit(checked.stalledOn, network.Bulk)
+}
+
+func (r *reporter) canContinue() bool {
+	return len(r.requests) > 0 && (r.canScan() || slices.ContainsFunc(r.requests, r.canFinish))
+}
+
+func (r *reporter) canScan() bool {
+	return r.isScanning() && (r.Network.HasCredit(r.blockedOn, network.Bulk) || r.Network.IsSilent(r.blockedOn))
+}
+
+func (r *reporter) canFinish(checked *request) bool {
+	return checked.pass == nil && (checked.replyTo != checked.Directory || r.Network.HasCredit(checked.Directory, network.Bulk)) &&
+		(!checked.isScanned || slices.ContainsFunc(checked.frozenGroups, r.canReport))
+}
+
+func (r *reporter) canReport(cell arena.Cell) bool {
+	return r.master.CanReport(r.Groups.Check(cell).Copy)
+}
+
+// continueReports works while the work budget lasts.
+func (r *reporter) continueReports() {
+	for r.Cells.HasWorkBudget() && r.canScan() {
+		if r.running == nil {
+			r.listGroups(r.selectPass())
+		}
+		r.reportListedGroups()
+	}
+	for index := len(r.requests) - 1; index >= 0; index-- {
+		if current := r.requests[index]; r.canFinish(current) {
+			r.finishRequest(current)
+		}
+	}
+}
+
+// selectPass returns the pass that is furthest behind, which takes the requests of each other that it has reached.
+func (r *reporter) selectPass() (selected *pass) {
+	for _, candidate := range r.passes {
+		if r.canRun(candidate) && (selected == nil || candidate.position.IsBefore(selected.position)) {
+			selected = candidate
+		}
+	}
+	selected.stalledOn = 0
+	r.passes = slices.DeleteFunc(r.passes, func(other *pass) bool {
+		if other == selected || !r.canRun(other) || !r.Groups.ListsNext(selected.position, other.position) {
 			return false
 		}
-	}
-	return true
-}
-
-// sendReports reports whether it has sent the last.
-func (r *Recovery) sendReports() bool {
-	for state := &r.reports; len(state.groups) > 0 || !state.hasScanned; {
-		if !r.Cells.HasWorkBudget() {
-			return false
+		for _, moved := range other.requests {
+			moved.pass = selected
 		}
-		last := len(state.groups) - 1
-		switch {
-		case last < 0:
-			r.scanGroups()
-		case r.reportGroup(state.groups[last]):
-			state.groups = state.groups[:last]
-		default:
-			return false
-		}
-	}
-	return true
-}
-
-func (r *Recovery) scanGroups() {
-	const prefetchedCellCount = 10 // the group's key and first records usually follow it
-	groups, isLast := r.Groups.ListNext(&r.reports.scan, 0)
-	for _, cell := range groups {
-		if r.shards.contains(r.GetShardIndex(r.Groups.Get(cell).Hash)) {
-			r.Cells.Prefetch(cell, prefetchedCellCount)
-			r.reports.groups = append(r.reports.groups, cell)
-		}
-	}
-	r.reports.hasScanned = isLast
-}
-
-// reportGroup reports false if it must wait for credit or for a migration's target. The cell may have been freed or reused.
-func (r *Recovery) reportGroup(cell arena.Cell) bool {
-	group := r.Groups.Check(cell)
-	if group.Location == 0 && group.Copy == 0 || !r.shards.contains(r.GetShardIndex(group.Hash)) {
+		selected.requests = append(selected.requests, other.requests...)
 		return true
+	})
+	return selected
+}
+
+func (r *reporter) listGroups(selected *pass) {
+	const prefetchedCellCount = 10 // the group's key and first records usually follow it
+	r.running, r.nextPosition, r.groups = selected, selected.position, r.groups[:0]
+	groups, _ := r.Groups.ListNext(&r.nextPosition, 0)
+	for _, cell := range groups {
+		if current := r.byShard[r.GetShardIndex(r.Groups.Get(cell).Hash)]; current != nil && current.pass == selected {
+			r.Cells.Prefetch(cell, prefetchedCellCount)
+			r.groups = append(r.groups, cell)
+		}
 	}
-	directory := r.GetDirectory(group.Hash)
-	if !r.checkCredit(directory) || !r.master.CanReport(group.Copy) {
-		return false
+}
+
+// reportListedGroups advances the running pass once it has reported them all. Their cells may have been freed or reused.
+func (r *reporter) reportListedGroups() {
+	running := r.running
+	for r.blockedOn = 0; len(r.groups) > 0; r.groups = r.groups[:len(r.groups)-1] {
+		cell := r.groups[len(r.groups)-1]
+		switch current := r.byShard[r.GetShardIndex(r.Groups.Check(cell).Hash)]; {
+		case !r.Cells.HasWorkBudget():
+			return
+		case current == nil || current.pass != running:
+		case r.Network.HasCredit(current.Directory, network.Bulk):
+			r.reportGroup(current, cell)
+		case r.Network.IsSilent(current.Directory):
+			r.leavePass(current)
+			r.startPass(current, running.position, current.Directory)
+		default:
+			r.blockedOn = current.Directory
+			return
+		}
 	}
-	report := peer.Report{Hash: group.Hash, Epoch: r.View.Epoch}
+	r.running, running.position = nil, r.nextPosition
+	for running.position == (store.Scan{}) && len(running.requests) > 0 {
+		r.leavePass(running.requests[0])
+	}
+}
+
+func (r *reporter) reportGroup(current *request, cell arena.Cell) {
+	group := r.Groups.Check(cell)
+	if group.Location == 0 && group.Copy == 0 || r.GetShard(group.Hash) != current.shard {
+		return
+	}
+	if !r.master.CanReport(group.Copy) {
+		current.frozenGroups, current.replyTo = append(current.frozenGroups, cell), current.Directory
+		return
+	}
+	report := peer.Report{Hash: group.Hash, ShardEpoch: current.shard.Epoch}
 	report.MasterGeneration, report.KeepsValues = r.master.PrepareReport(group.Copy)
 	report.IsUser = r.requester.PrepareReport(cell)
 	if report.IsUser || report.MasterGeneration != 0 {
-		report.Key = r.Groups.LoadKey(&group)
-		network.Send(r.Network, directory, report)
-		r.reports.offsets[directory] = 0
+		report.Key, current.replyTo = r.Groups.LoadKey(&group), current.Directory
+		network.Send(r.Network, current.Directory, report)
 	}
-	return true
 }
 
-func (r *Recovery) checkCredit(directory view.MemberID) bool {
-	r.reports.blockedOn = directory
-	return r.Network.HasCredit(directory, network.Bulk)
-}
-
-// sendHandovers names the groups of the witnessed node's shards that no report may cover. It reports whether it has finished.
-func (r *Recovery) sendHandovers() bool {
-	if witnessed := r.GetWitnessedNode(); witnessed == 0 || witnessed == r.Self {
-		return true
-	}
-	for state := &r.reports; state.handedCount < len(r.View.Shards); state.handedCount++ {
-		index, shard := state.handedCount, r.View.Shards[state.handedCount]
-		if shard.Epoch != r.View.Epoch {
-			continue
+// finishRequest answers a request whose pass has ended. It may stop early for lack of credit.
+func (r *reporter) finishRequest(current *request) {
+	frozenGroups := current.frozenGroups
+	current.frozenGroups = nil
+	for _, cell := range frozenGroups {
+		if r.Network.HasCredit(current.Directory, network.Bulk) {
+			r.reportGroup(current, cell)
+		} else {
+			current.frozenGroups = append(current.frozenGroups, cell)
 		}
-		message := peer.Handover{ShardGroups: peer.ShardGroups{Epoch: r.View.Epoch, ShardIndex: uint16(index)}}
-		message.Groups, message.IsCertified = r.certificates[index]
+	}
+	isFinal := len(current.frozenGroups) == 0
+	if !r.sendHandovers(current) || current.isScanned && !isFinal {
+		return
+	}
+	network.Send(r.Network, current.replyTo, peer.ReportEnd{RoundID: current.RoundID, IsFinal: isFinal})
+	if current.isScanned = true; isFinal {
+		r.deleteRequest(current)
+	}
+}
+
+// sendHandovers names the groups that may have locks although no master reports them. It reports whether it has finished.
+func (r *reporter) sendHandovers(current *request) bool {
+	for ; len(current.shardIndexes) > 0; current.shardIndexes = current.shardIndexes[1:] {
+		index := current.shardIndexes[0]
+		message := r.certificates[index]
+		message.Epoch, message.ShardIndex = current.shard.Epoch, uint16(index)
 		message.Groups.Unite(r.master.GetDroppedGroups(index))
-		if !message.IsCertified && message.Groups == (peer.GroupFilter{}) {
+		if r.View.Shards[index] != current.shard || !message.IsCertified && message.Groups == (peer.GroupFilter{}) {
 			continue
 		}
-		if !r.checkCredit(shard.Owner) {
+		if current.replyTo = current.Directory; !r.Network.HasCredit(current.Directory, network.Bulk) {
 			return false
 		}
-		network.Send(r.Network, shard.Owner, message)
-		state.offsets[shard.Owner] = 0
+		network.Send(r.Network, current.Directory, message)
+		delete(r.certificates, index)
 	}
 	return true
 }

@@ -124,6 +124,14 @@ func (g *Groups) LoadKey(group *Group) []byte {
 // that exists throughout it, possibly twice. The zero value is at the start.
 type Scan struct{ bucketIndex int }
 
+// IsBefore reports whether other has listed groups that s has yet to list.
+func (s Scan) IsBefore(other Scan) bool { return s.bucketIndex < other.bucketIndex }
+
+// ListsNext reports whether the next call of ListNext takes scan beyond position.
+func (g *Groups) ListsNext(scan, position Scan) bool {
+	return position.bucketIndex < scan.bucketIndex+ScanBucketCount*g.GetSparseness()
+}
+
 // ListNext returns the groups of the scan's next few buckets, and whether they were the last, in which case the
 // scan starts again. The next call overwrites the result. The given parts of the groups are prefetched.
 func (g *Groups) ListNext(scan *Scan, parts Parts) (cells []arena.Cell, isLast bool) {

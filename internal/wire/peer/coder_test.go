@@ -30,7 +30,7 @@ var messageCases = []interface {
 	messageCase[MigrationEnd]{}, messageCase[Abort]{}, messageCase[Mastered]{}, messageCase[Assign]{},
 	messageCase[AssignResult]{}, messageCase[Collect]{}, messageCase[ExpediteRebuild]{}, messageCase[ExpediteCollection]{},
 	messageCase[KeyRequest]{}, messageCase[CollectEnd]{}, messageCase[Reserve]{}, messageCase[Reserved]{},
-	messageCase[Rebuilt]{}, messageCase[Arrived]{}, messageCase[Reached]{}, messageCase[Report]{},
+	messageCase[Rebuilt]{}, messageCase[ReportRequest]{}, messageCase[ReportEnd]{}, messageCase[Report]{},
 	messageCase[Query]{}, messageCase[QueryMaster]{}, messageCase[QueryEntry]{}, messageCase[QueryEnd]{},
 	messageCase[Describe]{}, messageCase[Description]{}, messageCase[ProbeWaiter]{}, messageCase[ProbeHolder]{},
 	messageCase[Inquiry]{}, messageCase[Superseded]{}, messageCase[Claim]{}, messageCase[Claimed]{}, messageCase[Certificate]{}, messageCase[Handover]{},

@@ -158,43 +158,52 @@ func (m Rebuilt) Code(c *Coder) Rebuilt {
 	return m
 }
 
-// BarrierStep is one step of the rounds that rebuild directory shards in Epoch.
-type BarrierStep struct {
-	Epoch, Step uint32
-	// Shards is a bitmap of the incomplete shards, without its trailing zeros.
-	Shards []byte
+// RoundID names the part of one member in one attempt of a directory's round.
+// A server that is neither of the two passes a message with it on to its receiver.
+type RoundID struct {
+	Directory, Reporter view.MemberID
+	Token               uint32
 }
 
-func (s *BarrierStep) code(c *Coder) {
-	code32(c, &s.Epoch)
-	code32(c, &s.Step)
-	codeBytes(c, &s.Shards)
+func (id *RoundID) code(c *Coder) {
+	code16(c, &id.Directory)
+	code16(c, &id.Reporter)
+	code32(c, &id.Token)
 }
 
-// Arrived tells a parent that the sender's subtree has finished the step.
-type Arrived struct{ BarrierStep }
+// ReportRequest asks for a Report of each group in the shards that the directory was assigned in ShardEpoch.
+type ReportRequest struct {
+	RoundID
+	ShardEpoch uint32
+}
 
 // Code implements Message.
-func (m Arrived) Code(c *Coder) Arrived {
-	c.begin(TypeArrived)
+func (m ReportRequest) Code(c *Coder) ReportRequest {
+	c.begin(TypeReportRequest)
 	m.code(c)
+	code32(c, &m.ShardEpoch)
 	return m
 }
 
-// Reached tells a child that all members have finished the step. Sent to the root, it starts another round.
-type Reached struct{ BarrierStep }
+// ReportEnd answers a ReportRequest, after the reports and handovers. It is relayed only if there were none.
+type ReportEnd struct {
+	RoundID
+	// IsFinal is false if groups of the handovers are still to be reported. Another ReportEnd then follows them.
+	IsFinal bool
+}
 
 // Code implements Message.
-func (m Reached) Code(c *Coder) Reached {
-	c.begin(TypeReached)
+func (m ReportEnd) Code(c *Coder) ReportEnd {
+	c.begin(TypeReportEnd)
 	m.code(c)
+	codeFlags(c, &m.IsFinal)
 	return m
 }
 
 // Report tells a shard's new directory what the sender has of one group.
 type Report struct {
-	Hash, Epoch uint32
-	Key         []byte
+	Hash, ShardEpoch uint32
+	Key              []byte
 	// MasterGeneration is the generation that the sender masters, or zero.
 	MasterGeneration uint64
 	IsUser           bool
@@ -206,7 +215,7 @@ type Report struct {
 func (m Report) Code(c *Coder) Report {
 	c.begin(TypeReport)
 	code32(c, &m.Hash)
-	code32(c, &m.Epoch)
+	code32(c, &m.ShardEpoch)
 	codeKey(c, &m.Key)
 	code64(c, &m.MasterGeneration)
 	codeFlags(c, &m.IsUser, &m.KeepsValues)

@@ -1,5 +1,7 @@
 package peer
 
+import "github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+
 // This file holds the messages that let the cluster serve a demoted node's groups and shards before its fence.
 
 // Inquiry asks the directory about a generation whose master is demoted. The directory has the
@@ -90,7 +92,8 @@ func (s *ShardGroups) code(c *Coder) {
 	}
 }
 
-// Certificate tells a directory's witness that each group of the shard outside Groups has a master on another node.
+// Certificate tells a directory's witness that each group of the shard outside Groups has a master that is neither in the
+// directory's failure domain nor demoted.
 type Certificate struct{ ShardGroups }
 
 // Code implements Message.
@@ -100,11 +103,13 @@ func (m Certificate) Code(c *Coder) Certificate {
 	return m
 }
 
-// Handover tells the new directory of a demoted node's shard which groups may exist although no member reports them.
+// Handover tells the new directory of a shard, assigned in Epoch, which groups may have locks although no master reports them.
 type Handover struct {
 	ShardGroups
-	// IsCertified says that Groups includes the demoted node's last Certificate.
+	// IsCertified says that Groups includes the last Certificate of the previous directory.
 	IsCertified bool
+	// Domain is the failure domain that the certificate covers, in the view of Epoch. It is zero if that has no server of it.
+	Domain view.MemberID
 }
 
 // Code implements Message.
@@ -112,5 +117,6 @@ func (m Handover) Code(c *Coder) Handover {
 	c.begin(TypeHandover)
 	m.code(c)
 	codeFlags(c, &m.IsCertified)
+	code16(c, &m.Domain)
 	return m
 }

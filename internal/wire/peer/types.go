@@ -57,8 +57,8 @@ const (
 	TypeKeyRequest
 	TypeCollectEnd
 	TypeRebuilt
-	TypeArrived
-	TypeReached
+	TypeReportRequest
+	TypeReportEnd
 	TypeReport
 	TypeReserve
 	TypeReserved

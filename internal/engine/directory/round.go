@@ -1,0 +1,271 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// A round collects the reports for the shards that one view has assigned to the node. Its reporters are the members at
+// its start, since a later joiner has known no earlier directory. It outlasts later views, and ends when each reporter has
+// finished or has been removed. So a failure delays a round only if that member has not finished yet.
+
+const (
+	// A request through a relay is repeated through another after relayTimeout, which doubles each time.
+	relayTimeout = 500 * time.Millisecond
+	// After maxRelayAttemptCount timeouts it is sent directly.
+	maxRelayAttemptCount = 3
+)
+
+type reporter struct {
+	id view.MemberID
+	// domain is the failure domain of a server that a certificate may not cover, until it has named its groups.
+	domain view.MemberID
+	// isRequested is set once a request is in the link to the member, and isRelayed once one has gone to a relay.
+	isRequested, isRelayed bool
+	// isFinished is also set for a member that has exited or has been removed.
+	isFinished, hasOverflowed bool
+	// areGroupsKnown is set once each group that the member masters has an entry.
+	areGroupsKnown bool
+}
+
+type round struct {
+	shardEpoch   uint32
+	shardIndexes []int
+	// token identifies the running attempt. It is zero while the scan drops old entries.
+	token uint32
+	// isRepeated is set from the second attempt on.
+	isRepeated bool
+	// hasEnded is set once the attempt has all reports.
+	hasEnded bool
+	// acceptsCertificates is false if the node has skipped the view of shardEpoch, whose servers a certificate refers to.
+	acceptsCertificates bool
+
+	reporters    []reporter // by ID
+	missingCount int
+	// predecessors lists the members that have exited before they finished, until their removal.
+	predecessors []view.MemberID
+	// awaitedDomains counts the reporters with a domain. A removal does not lower it, since that server's groups stay unknown.
+	awaitedDomains map[view.MemberID]int
+
+	relayAttemptCount int
+	relayDeadline     time.Duration
+	// incompleteCount counts the shards that are not complete, and unservedCount those of them that are not certified.
+	incompleteCount, unservedCount int
+}
+
+func (r *round) findReporter(id view.MemberID) *reporter {
+	index, isFound := slices.BinarySearchFunc(r.reporters, id, func(listed reporter, id view.MemberID) int { return cmp.Compare(listed.id, id) })
+	if !isFound {
+		return nil
+	}
+	return &r.reporters[index]
+}
+
+// awaitsOnlyDomain reports whether all servers have named their groups, except those that a certificate from domain covers.
+func (r *round) awaitsOnlyDomain(domain view.MemberID) bool {
+	return len(r.awaitedDomains) == 0 || len(r.awaitedDomains) == 1 && r.awaitedDomains[domain] > 0
+}
+
+// findMissingMember returns a member whose report is missing, if possible a silent one, or zero.
+func (d *Directory) findMissingMember(current *round) (id view.MemberID) {
+	for _, listed := range current.reporters {
+		if !listed.isFinished && (id == 0 || !d.Network.IsSilent(id)) {
+			id = listed.id
+		}
+	}
+	if id == 0 && len(current.predecessors) > 0 {
+		return current.predecessors[0]
+	}
+	return id
+}
+
+// startRounds starts one round for each epoch in which some of the given shards were assigned.
+func (d *Directory) startRounds(gainedIndexes []int) {
+	rounds := make(map[uint32]*round)
+	for _, index := range gainedIndexes {
+		epoch := d.View.Shards[index].Epoch
+		if rounds[epoch] == nil {
+			rounds[epoch] = d.newRound(epoch)
+			d.rounds = append(d.rounds, rounds[epoch])
+		}
+		rounds[epoch].shardIndexes = append(rounds[epoch].shardIndexes, index)
+		d.shards[index].round = rounds[epoch]
+	}
+}
+
+func (d *Directory) newRound(shardEpoch uint32) *round {
+	created := &round{shardEpoch: shardEpoch, acceptsCertificates: shardEpoch == d.View.Epoch, awaitedDomains: make(map[view.MemberID]int)}
+	for index, domain := range view.ComputeDomains(d.View.Members) {
+		server := &d.View.Members[index]
+		if server.IsDemoted() && server.DemotedEpoch < shardEpoch { // each certificate covers it
+			domain = 0
+		} else {
+			created.awaitedDomains[domain]++
+		}
+		created.reporters = append(created.reporters, reporter{id: server.ID, domain: domain})
+	}
+	for worker := range d.View.Workers.All() {
+		created.reporters = append(created.reporters, reporter{id: worker.ID})
+	}
+	slices.SortFunc(created.reporters, func(a, b reporter) int { return cmp.Compare(a.id, b.id) })
+	created.missingCount = len(created.reporters)
+	d.Cells.AddWork(len(created.reporters))
+	return created
+}
+
+// UpdateRounds follows each change of the members.
+func (d *Directory) UpdateRounds() {
+	for _, current := range d.rounds {
+		current.shardIndexes = slices.DeleteFunc(current.shardIndexes, func(index int) bool { return d.shards[index].round != current })
+		d.dropExitedReporters(current)
+		d.updateShards(current)
+	}
+	d.advanceRounds()
+}
+
+func (d *Directory) dropExitedReporters(current *round) {
+	for index := range current.reporters {
+		if listed := &current.reporters[index]; !listed.isFinished && !d.MayBeRunning(listed.id) {
+			listed.isFinished = true
+			current.missingCount--
+			if !slices.Contains(current.predecessors, listed.id) {
+				current.predecessors = append(current.predecessors, listed.id)
+			}
+		}
+	}
+	current.predecessors = slices.DeleteFunc(current.predecessors, func(id view.MemberID) bool { return !d.IsAlive(id) })
+}
+
+// advanceRounds forgets the rounds that have ended, and sends the requests that are due.
+func (d *Directory) advanceRounds() {
+	d.rounds = slices.DeleteFunc(d.rounds, func(current *round) bool { return len(current.shardIndexes) == 0 })
+	for _, current := range d.rounds {
+		if current.token == 0 && d.hasDroppedOldEntries(current) {
+			d.startAttempt(current)
+		}
+		if current.token != 0 && current.missingCount > 0 {
+			d.requestReports(current)
+		}
+	}
+}
+
+func (d *Directory) hasDroppedOldEntries(current *round) bool {
+	if current.isRepeated {
+		return !d.IsScanning()
+	}
+	return !slices.ContainsFunc(current.shardIndexes, func(index int) bool { return d.shards[index].entryCount > 0 })
+}
+
+func (d *Directory) startAttempt(current *round) {
+	current.token, current.relayAttemptCount, current.relayDeadline = d.AllocateToken(), 0, d.Now+relayTimeout
+	for _, index := range current.shardIndexes {
+		d.shards[index].isOpen, d.shards[index].hasOverflowed = true, false
+	}
+}
+
+// repeatOverflowedRounds prepares another attempt of each round that has lacked memory. The scan
+// first drops the entries that no master has reported, since their users may have released their locks.
+func (d *Directory) repeatOverflowedRounds() {
+	if !d.isRetryDue() {
+		return
+	}
+	for _, current := range d.rounds {
+		if !current.hasEnded || current.incompleteCount == 0 {
+			continue
+		}
+		current.token, current.isRepeated, current.hasEnded, current.missingCount = 0, true, false, len(current.reporters)
+		for index, listed := range current.reporters {
+			current.reporters[index] = reporter{id: listed.id, areGroupsKnown: listed.areGroupsKnown}
+		}
+		d.dropExitedReporters(current)
+		d.requireScan()
+	}
+}
+
+// requestReports asks each missing member that has no request on its way. Housekeeping repeats it for those without credit.
+func (d *Directory) requestReports(current *round) {
+	hasTimedOut := current.relayAttemptCount < maxRelayAttemptCount && d.Now >= current.relayDeadline
+	if hasTimedOut {
+		current.relayAttemptCount++
+		current.relayDeadline = d.Now + relayTimeout<<current.relayAttemptCount
+	}
+	for index := range current.reporters {
+		listed := &current.reporters[index]
+		if listed.isRelayed = listed.isRelayed && !hasTimedOut; listed.isFinished || listed.isRequested || listed.isRelayed {
+			continue
+		}
+		receiver := listed.id
+		if current.relayAttemptCount < maxRelayAttemptCount {
+			receiver = d.ChooseRelay(listed.id, current.relayAttemptCount)
+		}
+		if d.Network.HasCredit(receiver, network.Reply) {
+			listed.isRequested, listed.isRelayed = receiver == listed.id, receiver != listed.id
+			d.Cells.AddWork(1)
+			network.Send(d.Network, receiver, peer.ReportRequest{
+				RoundID: peer.RoundID{Directory: d.Self, Reporter: listed.id, Token: current.token}, ShardEpoch: current.shardEpoch,
+			})
+		}
+	}
+}
+
+// EndReports records a member's answer to a request for its reports.
+func (d *Directory) EndReports(message peer.ReportEnd) {
+	index := slices.IndexFunc(d.rounds, func(current *round) bool { return current.token == message.Token })
+	if index < 0 {
+		return
+	}
+	current := d.rounds[index]
+	source := current.findReporter(message.Reporter)
+	if source == nil || source.isFinished {
+		return
+	}
+	if source.domain != 0 {
+		if current.awaitedDomains[source.domain]--; current.awaitedDomains[source.domain] == 0 {
+			delete(current.awaitedDomains, source.domain)
+		}
+		source.domain = 0
+	}
+	if message.IsFinal {
+		source.isFinished, source.areGroupsKnown = true, source.areGroupsKnown || !source.hasOverflowed
+		current.missingCount--
+	}
+	if d.updateShards(current); len(current.shardIndexes) == 0 {
+		d.rounds = slices.Delete(d.rounds, index, index+1)
+	}
+}
+
+// updateShards completes the shards of a round that have all reports, and resumes what has waited for that or for a certificate.
+func (d *Directory) updateShards(current *round) {
+	incompleteCount, unservedCount, hasCompleted := 0, 0, false
+	for _, index := range current.shardIndexes {
+		shard := &d.shards[index]
+		if !shard.isComplete && current.missingCount == 0 && !current.hasEnded {
+			shard.isComplete, shard.wasTooLarge, hasCompleted = !shard.hasOverflowed, shard.hasOverflowed, true
+		}
+		switch {
+		case !shard.isComplete:
+			if incompleteCount++; !shard.isCertified() || shard.wasTooLarge {
+				unservedCount++
+			}
+		case len(current.predecessors) == 0:
+			*shard, hasCompleted = shardState{entryCount: shard.entryCount, isOpen: true, isComplete: true}, true
+		}
+	}
+	current.shardIndexes = slices.DeleteFunc(current.shardIndexes, func(index int) bool { return d.shards[index].round != current })
+	if hasCompleted {
+		d.scan.endedAt = d.Now
+		if d.stateCounts[entryMastered] < d.CountEntries() || d.View.Epoch > current.shardEpoch { // a later view may have removed a master
+			d.requireRecoveryScan()
+		}
+	}
+	if hasCompleted || unservedCount < current.unservedCount {
+		d.witness.unvisitedCount = len(d.shards)
+		d.resumeAllLookups()
+	}
+	current.incompleteCount, current.unservedCount, current.hasEnded = incompleteCount, unservedCount, current.missingCount == 0
+}
