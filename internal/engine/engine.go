@@ -140,11 +140,10 @@ func (e *Engine) HasSilentServers() bool {
 // ApplyView moves to a later view that contains the node. One of the same epoch takes time only for the workers that differ.
 func (e *Engine) ApplyView(next *view.View) {
 	e.startForegroundStep()
-	previous := e.node.View
 	if next.Workers.Find(e.node.Self) != nil {
 		next = next.WithWorkers(next.Workers.Select(e.node.Self))
 	}
-	if next.Epoch == previous.Epoch {
+	if next.Epoch == e.node.View.Epoch {
 		e.node.SetWorkers(next)
 		e.master.ApplyWorkers()
 		e.directory.UpdateRounds()

@@ -49,7 +49,7 @@ func (r *Recovery) ApplyView(next *view.View) {
 	r.requester.PrepareView(next)
 	hasRemoved := r.SetView(next)
 	r.Loads.SetMembers(next.Members)
-	if r.ServiceEpoch != previousServiceEpoch && !r.Network.IsDemoted(r.Self) {
+	if r.ServiceEpoch != previousServiceEpoch && !r.IsWorker && !r.Network.IsDemoted(r.Self) {
 		for _, member := range next.Members {
 			r.Network.RequestAcknowledgement(member.ID) // its answer follows its news of takeovers
 		}

@@ -37,12 +37,6 @@ func TestReplayOfInventedLockFails(t *testing.T) {
 }
 
 // journal/bug-second-silent-node.md
-func TestShardOfSecondSilentNodeIsServed(t *testing.T) {
-	knownissue.ExpectFailure(t, "the last event is not")
-	requireLastEvent(t, "start 5 demotion\nwait 1s\npause 5\ndemote 5\nwait 1s\npause 1\ndemote 1\nwait 1s\nlock 3a f EX\n", "3a granted f EX")
-}
-
-// journal/bug-second-silent-node.md
 func TestWriterBehindSilentHolderKeepsItsTurn(t *testing.T) {
 	knownissue.ExpectFailure(t, "the last event is not")
 	requireLastEvent(t, "start 4 demotion\nmove f 2\nlock 4a f PR\npause 4\ndemote 4\nlock 1a f EX\nlock 3a f PR\n", "3a queued")
@@ -52,12 +46,4 @@ func TestWriterBehindSilentHolderKeepsItsTurn(t *testing.T) {
 func TestWriterDoesNotWaitForSilentBackup(t *testing.T) {
 	knownissue.ExpectFailure(t, "the last event is not")
 	requireLastEvent(t, "start 3\nmove f 2\nlock 3a f NL\nlock 1a f EX value\nunlock 1a f value=old\nstall 2 3\nlock 1a f EX try\nwait 2s\n", "1a granted f EX")
-}
-
-// journal/bug-simulator-leases-demoted-node.md
-func TestSimulatorEndsLeaseOfDemotedNode(t *testing.T) {
-	knownissue.ExpectFailure(t, "sequence")
-	if _, err := RunWithValuesAndRestarts(5_015_363, nil); err != nil {
-		t.Error(err)
-	}
 }

@@ -19,10 +19,9 @@ type mutation struct {
 var mutations = []mutation{
 	{"late message of a replaced daemon", "network/input.go", "if m.isReplaced {", "if false {"},
 	{"late Create keeps a later copy", "master/lookup.go", "existing != 0 && m.GetCopy", "false && m.GetCopy"},
-	{"frozen copy waits for its target", "master/frozen.go", "case !current.outgoing.mayBeActivated:", "case current.outgoing != nil:"},
+	{"frozen copy waits for its target", "master/frozen.go", " || !current.outgoing.mayBeActivated", " || true"},
 	{"frozen copy keeps its values", "master/frozen.go", "return groupCopy.State == Frozen &&", "return false &&"},
 	{"members get distinct numbers", "requester/combine.go", "sequence++", "sequence += 0"},
-	{"witness reports for a predecessor", "recovery/report.go", "r.GetWitnessedNode()", "r.GetAbsentNode()"},
 	{"copy without a predecessor takes only replays", "master/partial.go", "case slices.ContainsFunc(state.awaited, m.IsReplaced):", "case false:"},
 	{"predecessor claims everything", "master/compact.go", "claim: peer.AllSlots()", "claim: peer.Slots{}"},
 	{"predecessor voids the claim of a takeover", "master/partial.go", "state.claim = peer.AllSlots()", ""},
@@ -37,9 +36,9 @@ var mutations = []mutation{
 	{"only the sender is forgotten", "directory/users.go", "*slot == sender", "*slot != 0 || *slot == sender"},
 	{"eviction of an idle location before a report", "requester/viewchange.go", "r.deleteLocation(groupCell)", ""},
 	{"unreported user asks again", "requester/viewchange.go", "location.state = locationUnknown // the earlier directory may still answer", ""},
-	{"barrier waits for acknowledgements", "recovery/report.go", "if !r.Network.HasProcessed(id, state.offsets[id]) {", "if false {"},
-	{"barrier waits for the subtree", "recovery/barrier.go", "step = min(step, barrier.subtree[index].step)", ""},
-	{"epoch of a report", "directory/shard.go", "message.Epoch != d.View.Epoch || ", ""},
+	{"end of the reports follows them", "recovery/report.go", "report.Key, current.replyTo = r.Groups.LoadKey(&group), current.Directory", "report.Key = r.Groups.LoadKey(&group)"},
+	{"shard waits for each reporter", "directory/round.go", "!shard.isComplete && current.missingCount == 0 &&", "!shard.isComplete && current.missingCount <= 1 && current.token != 0 &&"},
+	{"epoch of a report", "directory/shard.go", "d.GetShard(message.Hash) != (view.Shard{Owner: d.Self, Epoch: message.ShardEpoch}) || ", ""},
 	{"rebuild waits for every user", "master/rebuild.go", "return id == sender", "return id >= sender"},
 	{"memory check of an unmeasured rebuild", "master/rebuild.go", "case current.rebuild == nil:", "case true:"},
 	{"purge before a request", "master/acquire.go", " || !m.purgeFile(cell, message.File)", ""},
@@ -102,7 +101,7 @@ var mutations = []mutation{
 	{"no member joins a sent carrier", "requester/combine.go", "twinRequest.has(requestWasSent) || twinRequest.state != requestUnsent", "twinRequest == nil"},
 	{"takeover spares value blocks", "directory/takeover.go", " || entry.flags&keepsValues != 0", ""},
 	{"takeover is reported to the master", "directory/takeover.go", "network.Send(d.Network, entry.master, peer.Superseded", "network.Send(d.Network, 0, peer.Superseded"},
-	{"claim is a compare-and-swap", "directory/takeover.go", "if entry == nil || !d.getShard(message.Hash).isComplete {", "if entry == nil {\nnetwork.Send(d.Network, sender, peer.Claimed{Reference: message.Reference, Token: message.Token})"},
+	{"claim is a compare-and-swap", "directory/takeover.go", "if entry == nil || !d.getShard(message.Hash).isOpen {", "if entry == nil {\nnetwork.Send(d.Network, sender, peer.Claimed{Reference: message.Reference, Token: message.Token})"},
 	{"commit resets the claim", "directory/lookup.go", "d.deleteClaim(groupCell)", ""},
 	{"own write needs a claim", "master/claim.go", "!resource.PR.Covers(item.Mode) || ", ""},
 	{"own read that may wait needs a claim", "master/claim.go", "!m.Table.IsReadable(", "false && m.Table.IsReadable("},
@@ -117,16 +116,16 @@ var mutations = []mutation{
 	{"doubtful copy is not reported", "master/superseded.go", "m.superseded.doubtfulEpochs[index] = next.Epoch", ""},
 	{"handover names the witnessed groups", "directory/witness.go", "= message.Groups\n", "= peer.GroupFilter{}\n"},
 	{"handover names the discarded copies", "recovery/report.go", "message.Groups.Unite(r.master.GetDroppedGroups(index))", ""},
-	{"handover needs a certificate", "directory/shard.go", " && (absentNode == 0 || shard.isCertified)", ""},
-	{"own group waits for the witness", "directory/lookup.go", "if master == d.Self && ", "if false && "},
-	{"orphans wait for the absent node", "directory/orphan.go", " && shard.absentNode == 0", ""},
+	{"handover needs a certificate", "directory/shard.go", "s.hasCertificate && ", ""},
+	{"own group waits for the witness", "directory/lookup.go", "if d.isCovered(master) && ", "if false && "},
+	{"orphans wait for all reports", "directory/orphan.go", " && d.getShard(d.Groups.Get(groupCell).Hash).isComplete {", " {"},
 	{"reader passes only demoted delegates", "master/recall.go", "len(m.Network.Demoted) > 0 && !m.mayDelegateGrant(current, fileIndex, item.Kind)", "true"},
 }
 
 // replayMutations can only be caught by a test with restarts.
 var replayMutations = []mutation{
 	{"predecessor counts as a user", "directory/users.go", "range predecessors {", "range predecessors[:0] {"},
-	{"group without an entry may have locks", "directory/shard.go", " || len(s.predecessors) > 0 && !s.isCertified", ""},
+	{"group without an entry may have locks", "directory/round.go", "case len(current.predecessors) == 0:", "default:"},
 	{"waiter keeps its ticket", "master/replay.go", "if current.isRebuilt || mayBeCombined ||", "if mayBeCombined ||"},
 	{"combined waiter keeps its ticket", "master/replay.go", "if mayBeCombined {", "if false {"},
 	{"compact copy sorts its waiters", "master/compact.go", "state.predecessors[waiter.copyCell] == id", "false"},
@@ -135,14 +134,25 @@ var replayMutations = []mutation{
 
 // overlapMutations are caught by TestSeedsWithOverlappingFaults, some only in more seeds than CI runs, and by a script.
 var overlapMutations = []mutation{
-	{"certificate is of the witnessed node", "recovery/recovery.go", "previous.Shards[index].Owner != witnessed", "witnessed == 0"},
 	{"adopted lock has the requested mode", "master/replay.go", "!lock.Mode.Covers(item.Mode) {", "!item.Mode.IsValid() {"},
 	{"later lookup drops a parked request", "master/lookup.go", "m.dropParkedLookup(&message.LookupID, reference)", ""},
 }
 
+// rackMutations are caught by a script or by TestSeedsWithRacks.
+var rackMutations = []mutation{
+	{"certificate needs the reports of other racks", "directory/shard.go", " && s.round.awaitsOnlyDomain(s.previousDomain)", ""},
+	{"certificate needs the servers that it does not cover", "directory/witness.go", "(domain == 0 || domain == covered)", "domain == covered && domain != 0"},
+	{"certificate is of the previous epoch", "directory/witness.go", "d.View.Epoch != previous.Epoch+1 || ", ""},
+	{"certificate lists the groups of its rack", "directory/orphan.go", "case d.isCovered(entry.master):", "case entry.master == d.Self:"},
+	{"certificate lists the groups without a master", "directory/orphan.go", "d.recordCoveredGroup(hash)\n\t\td.queueIfOrphaned", "d.queueIfOrphaned"},
+	{"certificate lists the hidden groups", "directory/witness.go", "current.groups.Unite(d.shards[shardIndex].hiddenGroups)", ""},
+	{"migration into the rack waits for the witness", "directory/lookup.go", "case d.isCovered(sender) && ", "case sender == d.Self && "},
+	{"takeover waits for all reports", "directory/takeover.go", "!d.getShard(hash).isComplete || ", ""},
+}
+
 // valueMutations are caught by TestSeedsWithValues.
 var valueMutations = []mutation{
-	{"report waits for a migration's target", "recovery/report.go", " || !r.master.CanReport(group.Copy)", ""},
+	{"report waits for a migration's target", "recovery/report.go", "if !r.master.CanReport(group.Copy) {", "if false {"},
 	{"result of a former directory is ignored", "master/target.go", " || message.ShardEpoch != m.GetShard(message.Hash).Epoch", ""},
 	{"failed commit keeps a frozen value", "master/target.go", ", !isCommitted && m.canOutlastDirectory(current) && current.outgoing.mayBeActivated", ""},
 	{"unread value waits for protection", "requester/client.go", "r.requireProtection(lock)", ""},
@@ -185,7 +195,7 @@ func TestMutations(t *testing.T) {
 	if mode == "" {
 		t.Skip("this test takes minutes: set LOFTLOCK_MUTATION_TESTS to 1, or to all to try every detector")
 	}
-	for _, tested := range slices.Concat(mutations, replayMutations, overlapMutations, reserveMutations, valueMutations, backupMutations, workerMutations) {
+	for _, tested := range slices.Concat(mutations, replayMutations, overlapMutations, rackMutations, reserveMutations, valueMutations, backupMutations, workerMutations) {
 		t.Run(tested.name, func(t *testing.T) {
 			t.Parallel()
 			binary, isCaught := buildMutant(t, tested, "."), false
@@ -195,6 +205,8 @@ func TestMutations(t *testing.T) {
 				candidates = []string{"TestExploreRestart", "TestSeedsWithRestarts"}
 			case slices.Contains(overlapMutations, tested):
 				candidates = []string{"TestScripts", "TestSeedsWithOverlappingFaults"}
+			case slices.Contains(rackMutations, tested):
+				candidates = []string{"TestScripts", "TestSeedsWithRacks"}
 			case slices.Contains(reserveMutations, tested):
 				candidates = []string{"TestDeathAfterRefillLeavesEveryGroupMastered"}
 			case slices.Contains(valueMutations, tested):

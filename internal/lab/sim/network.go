@@ -13,6 +13,7 @@ type connection struct {
 	isOpen       bool
 	inTransit    [2][]byte
 	stalledUntil [2]time.Duration
+	hasDelivered [2]bool
 }
 
 func (s *simulation) knowsPeer(observer, other *node) bool {
@@ -79,7 +80,7 @@ func (s *simulation) openConnection(pair *connection) {
 // deliver passes the next length bytes of one direction to their receiver.
 func (s *simulation) deliver(pair *connection, direction, length int) {
 	data := pair.inTransit[direction][:length]
-	pair.inTransit[direction] = pair.inTransit[direction][length:]
+	pair.inTransit[direction], pair.hasDelivered[direction] = pair.inTransit[direction][length:], true
 	sender, receiver := pair.ends[direction], pair.ends[1-direction]
 	s.tracef("%d bytes from node %d to %d", length, sender.member.ID, receiver.member.ID)
 	s.enter(receiver)

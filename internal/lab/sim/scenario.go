@@ -71,6 +71,8 @@ type scenario struct {
 	groupCount   int
 	filesInGroup int
 	stepCount    int
+	// rackCount, unless it is zero, spreads the servers over that many racks.
+	rackCount int
 	// The first protectedNodeCount nodes never fail, and only they fill the cluster, so that their locks outgrow the
 	// survivors.
 	protectedNodeCount int

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/link"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -30,8 +31,9 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 // The model checks each event too, including its sequence number.
 //
 //	start NODES [small] [fragments]       they select smallCapBytes and smallFragmentFileLimit
+//	start NODES racks                     nodes whose numbers differ by a multiple of 3 share a rack
 //	start NODES acyclic                   the model does not search for deadlocks, which is slow in a long queue
-//	start NODES demotion                  allows: demote|promote NODE; pause|continue NODE
+//	start NODES demotion                  allows: demote NODE...; promote NODE; pause|continue NODE
 //	lock CLIENT NAME MODE [OPTION...]     try, notify, value, reclaimable, owner, delegate, notify-try, ignore-waiters,
 //	                                      open=MODE or meta=MODE for further kinds, and new-view
 //	                                      to apply the last view in the same step
@@ -140,6 +142,9 @@ func (i *interpreter) execute(words []string) {
 		if slices.Contains(words, "small") {
 			i.scenario.workload, i.scenario.capBytes = workloadMemoryConstrained, smallCapBytes
 		}
+		if slices.Contains(words, "racks") {
+			i.scenario.rackCount = 3
+		}
 		if slices.Contains(words, "acyclic") {
 			i.scenario.workload = workloadMixed
 		}
@@ -229,6 +234,9 @@ func (i *interpreter) executeLinkCommand(command string, sender, receiver *node)
 			pair.stalledUntil[direction] = forever
 		case command == "step":
 			const frameHeaderLength = 18
+			if !pair.hasDelivered[direction] {
+				i.deliver(pair, direction, link.PreambleLength)
+			}
 			i.deliver(pair, direction, frameHeaderLength+int(binary.LittleEndian.Uint16(pair.inTransit[direction])))
 		case command == "resume":
 			pair.stalledUntil[direction] = 0
@@ -295,7 +303,11 @@ func (i *interpreter) executeNodeCommand(words []string, target *node) {
 		target.suspendedUntil, target.leaseDeadline = forever, 0
 		target.engine.SetLease(0)
 	case "demote":
-		i.demote(target)
+		targets := []*node{target}
+		for _, word := range words[2:] {
+			targets = append(targets, i.parseNode(word))
+		}
+		i.demoteTogether(targets)
 	case "promote":
 		i.promote(target)
 	case "save-seals":

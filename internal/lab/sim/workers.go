@@ -17,7 +17,7 @@ func RunWithWorkers(seed uint64, trace io.Writer) (Result, error) {
 	}
 	return simulate(seed, trace, func(s *simulation) {
 		s.workers = workerScenario{
-			count: 1 + s.random.IntN(6), faultPeriod: drawElement(s.random, 20, 100, 400), keepsServers: true,
+			count: 1 + s.random.IntN(6), faultPeriod: drawElement(s.random, 20, 100, 400), keepsServers: s.random.IntN(3) == 0,
 		}
 		runs[seed%uint64(len(runs))](s)
 	})

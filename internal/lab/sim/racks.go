@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+)
+
+// RunWithRacks has servers in racks. In each cycle some of a rack fall silent together, and further faults and views
+// follow before the rounds of the first have ended. Half of the seeds have workers.
+func RunWithRacks(seed uint64, trace io.Writer) (Result, error) {
+	const cycleCount = 5
+	return simulate(seed, trace, func(s *simulation) {
+		s.drawOverlapScenario()
+		s.scenario.nodeCount, s.scenario.rackCount = 4+s.random.IntN(4), drawElement(s.random, 0, 2, 3, 3)
+		s.scenario.groupCount *= drawElement(s.random, 1, 3)
+		if seed%2 == 0 {
+			s.workers = workerScenario{count: 1 + s.random.IntN(3), faultPeriod: drawElement(s.random, 100, 400)}
+		}
+		s.join(s.scenario.nodeCount)
+		phaseStepCount := drawElement(s.random, 100, 300, 600)
+		for range cycleCount {
+			s.takeOverlapSteps(2 * phaseStepCount)
+			if s.random.IntN(4) != 0 {
+				s.settle() // the certificates are then complete
+			}
+			s.silenceRack()
+			for range s.random.IntN(4) {
+				s.takeOverlapSteps(phaseStepCount)
+				s.injectFaultBesideRack()
+			}
+			s.takeOverlapSteps(phaseStepCount)
+			s.endFaults()
+			s.join(s.scenario.nodeCount - len(s.listServers()))
+			s.takeOverlapSteps(phaseStepCount / 2)
+			s.releaseBetweenCycles()
+		}
+		s.checkLiveness()
+	})
+}
+
+// getRack returns the rack of the server with the given node number.
+func (s *scenario) getRack(node uint32) string {
+	if s.rackCount == 0 {
+		return ""
+	}
+	return fmt.Sprint("rack-", int(node)%s.rackCount)
+}
+
+// silenceRack stalls links of most servers of one rack, which run on or crash, and demotes them in one view.
+func (s *simulation) silenceRack() {
+	serving := s.listServersInService()
+	first := drawElement(s.random, serving...)
+	targets := slices.DeleteFunc(slices.Clone(serving), func(candidate *node) bool {
+		return !candidate.member.SharesRack(&first.member) || candidate.predecessor != nil || candidate != first && s.random.IntN(5) == 0
+	})
+	if len(targets) == 0 || len(serving)-len(targets) < 2 {
+		return
+	}
+	for _, target := range targets {
+		s.stallSomeLinks(target, drawElement(s.random, 40, 100, 100), s.now+livenessTimeout)
+	}
+	s.demoteTogether(targets)
+	for _, target := range targets {
+		if s.random.IntN(3) == 0 && !target.hasExited {
+			s.injectNodeFault(drawElement(s.random, actionCrash, actionIsolate), target)
+		}
+	}
+}
+
+func (s *simulation) demoteTogether(targets []*node) {
+	for _, target := range targets {
+		s.tracef("node %d is demoted", target.member.ID)
+		target.engine.SetServiceLease(0)
+		target.member.DemotedEpoch = s.getNextVersion(target)
+	}
+	s.commitHandover(func(shard view.Shard) bool { return slices.Contains(targets, s.findNode(shard.Owner)) })
+}
+
+// injectFaultBesideRack also lets a silent server report late, while it is still demoted.
+func (s *simulation) injectFaultBesideRack() {
+	demoted := pick(s.random, s.listServers(), func(candidate *node) bool { return isDemoted(candidate) && !candidate.hasExited })
+	switch draw := s.random.IntN(7); {
+	case draw == 0:
+		s.silenceRack()
+	case draw == 1:
+		s.join(min(1, s.scenario.nodeCount+1-len(s.listServers())))
+	case draw == 2:
+		s.fenceNode()
+	case draw == 3 && demoted != nil:
+		s.promote(demoted)
+	case draw == 4 && demoted != nil:
+		s.stallSomeLinks(demoted, 100, 0)
+	case draw == 5:
+		s.injectOverlappingFault()
+	default:
+		owner := drawElement(s.random, s.getLastView().Shards...).Owner
+		s.commitHandover(func(shard view.Shard) bool { return shard.Owner == owner })
+	}
+}
