@@ -26,7 +26,7 @@ func newFenceCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	daemon := addDaemonFlags(command, defaultAdminTimeout)
-	command.AddCommand(newFenceNodeCommand(daemon), &cobra.Command{
+	command.AddCommand(newFenceNodeCommand(daemon), newFenceKnfsdCommand(), &cobra.Command{
 		Use:   "ack NODE",
 		Short: "Confirm that a dead node and all its applications have stopped",
 		Long: `Release the locks of NODE, a number or a name, which must have been declared dead. Run
