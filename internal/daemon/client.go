@@ -9,6 +9,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -111,6 +112,9 @@ func (c *client) handleHello(request *wire.Request) {
 	case version < max(request.MinVersion, wire.MinClientVersion):
 		c.closeWithError(fmt.Errorf("the client speaks protocol versions %d to %d, and the daemon %d to %d",
 			request.MinVersion, request.MaxVersion, wire.MinClientVersion, wire.MaxClientVersion))
+	case version == wire.RetiredClientVersion:
+		c.closeWithError(errors.New("clients of release 23c630f (protocol version 3) are refused, because they miss other clients' " +
+			"locks on hard links: rebuild the program with this release, or update the Python package"))
 	default:
 		c.hasHello, c.version = true, version
 		if version >= wire.ReplayVersion && c.connection != nil && c.daemon.isRestartable {
@@ -118,7 +122,8 @@ func (c *client) handleHello(request *wire.Request) {
 		}
 		c.sendEvent(&wire.Event{
 			Type: wire.EventWelcome, Version: version, Node: c.daemon.config.Node, LeaseDeadline: int64(c.daemon.leaseDeadline),
-			Clock: boottime.TakeSample(), Token: c.token, RetryMilliseconds: uint32(c.daemon.config.FailureTimeout.Milliseconds()),
+			IsFencedByLease: c.daemon.config.Fence.Method == fence.MethodLease,
+			Clock:           boottime.TakeSample(), Token: c.token, RetryMilliseconds: uint32(c.daemon.config.FailureTimeout.Milliseconds()),
 		})
 	}
 }

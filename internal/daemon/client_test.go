@@ -92,6 +92,7 @@ func TestProtocolViolationClosesOnlyItsConnection(t *testing.T) {
 		{encode(unlock), "hello"},
 		{encode(hello, hello), "hello"},
 		{encode(wire.Request{Type: wire.RequestHello, MinVersion: 7, MaxVersion: 8}), "versions 7 to 8"},
+		{encode(wire.Request{Type: wire.RequestHello, MinVersion: 1, MaxVersion: 3}), "rebuild the program"},
 		{encode(hello, unlock), "handle"},
 	} {
 		client := dialDaemon(t, node)

@@ -91,7 +91,9 @@ type Grant struct {
 
 // Event is one decoded frame from a daemon.
 type Event struct {
-	Type              EventType
+	Type EventType
+	// IsFencedByLease says in EventWelcome that no fence stops the processes of the node.
+	IsFencedByLease   bool
 	Status            Status
 	Kind              resource.Kind
 	Mode              resource.Mode
@@ -129,6 +131,11 @@ func (e *Event) Append(buffer []byte) []byte {
 		}
 		if e.Version >= timeoutVersion {
 			buffer = appendUint32(buffer, e.RetryMilliseconds)
+		}
+		if e.Version >= fencingVersion && e.IsFencedByLease {
+			buffer = append(buffer, 1)
+		} else if e.Version >= fencingVersion {
+			buffer = append(buffer, 0)
 		}
 	case EventGranted:
 		buffer = append(appendUint32(buffer, e.ID), byte(e.Path), e.GrantCount)
@@ -175,6 +182,9 @@ func (e *Event) Decode(body []byte) error {
 		}
 		if e.Version >= timeoutVersion {
 			e.RetryMilliseconds = reader.ReadUint32()
+		}
+		if e.Version >= fencingVersion {
+			e.IsFencedByLease = reader.ReadUint8() != 0
 		}
 	case EventGranted:
 		e.ID, e.Path, e.GrantCount = reader.ReadUint32(), Path(reader.ReadUint8()), reader.ReadUint8()

@@ -8,7 +8,7 @@ import (
 // The client protocol versions that this release speaks.
 const (
 	MinClientVersion = 1
-	MaxClientVersion = 4
+	MaxClientVersion = 5
 
 	// clockVersion is the first version whose EventWelcome has a Clock.
 	clockVersion = 2
@@ -16,6 +16,10 @@ const (
 	ReplayVersion = 3
 	// timeoutVersion is the first version whose EventWelcome has the daemon's failure_timeout.
 	timeoutVersion = 4
+	// fencingVersion is the first version whose EventWelcome has IsFencedByLease.
+	fencingVersion = 5
+	// RetiredClientVersion is the highest version of the clients whose path locks miss those of later ones. They are refused.
+	RetiredClientVersion = 3
 )
 
 // The limits of a client frame.

@@ -34,8 +34,8 @@ type Client struct {
 	leaseDeadline atomic.Int64
 	helloClock    boottime.Sample // taken before RequestHello is sent
 	clockOffset   time.Duration   // this process's boot time minus the daemon's
-	// supportsRanges is set before welcomed is closed.
-	supportsRanges bool
+	// supportsRanges and isFencedByLease are set before welcomed is closed.
+	supportsRanges, isFencedByLease bool
 
 	// mutex guards the fields below and the mutable fields of every Lock. It is
 	// never held across a callback or, except by an inlineConnection, a system call.
@@ -121,6 +121,9 @@ func (c *Client) setConnection(connection io.ReadWriteCloser) {
 
 // Node returns the number of the connected node.
 func (c *Client) Node() uint32 { return c.node }
+
+// IsFencedByLease reports whether the node had the fence method "lease" when the client connected.
+func (c *Client) IsFencedByLease() bool { return c.isFencedByLease }
 
 // Done returns a channel that is closed when the connection has ended.
 func (c *Client) Done() <-chan struct{} { return c.done }

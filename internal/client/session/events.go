@@ -195,7 +195,7 @@ func (r *eventReader) handleWelcome(event *wire.Event) error {
 		r.client.session.token, r.client.requiredFlags = event.Token, wire.FlagReportQueued
 	}
 	r.client.session.timeoutMilliseconds = event.RetryMilliseconds
-	r.client.supportsRanges = event.Version > 1
+	r.client.supportsRanges, r.client.isFencedByLease = event.Version > 1, event.IsFencedByLease
 	r.isWelcomed, r.client.node = true, event.Node
 	r.client.compareClocks(event.Clock)
 	err := r.handleLease(event.LeaseDeadline)
