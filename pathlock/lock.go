@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
+	"weak"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/client/session"
@@ -23,8 +21,9 @@ type Lock struct {
 	client     *loftlock.Client
 	resolution *Resolution
 	locks      []*loftlock.Lock // one for each of resolution.Names
-	// pin keeps the inode number of the file, or of a missing file's directory, from being reused.
-	pin      *os.File
+	// pin is guarded by the mutex of watch.
+	pin      *inodePin
+	watch    pathWatch
 	isWriter bool
 
 	mutex sync.Mutex
@@ -46,9 +45,9 @@ func Acquire(
 	}
 	resolution := lock.resolution
 	if resolution.exists {
-		lock.pin = pinInode(resolution.Path)
+		lock.pin = pinInode(resolution.Path, resolution.deepest)
 	} else if resolution.directory != "/" && resolution.directory == path.Dir(resolution.Path) {
-		lock.pin = pinInode(resolution.directory)
+		lock.pin = pinInode(resolution.directory, resolution.deepest)
 	}
 	if resolution.volume.isCached {
 		lock.flushers = append(lock.flushers, func() error { return flushFile(resolution.Path) })
@@ -57,18 +56,8 @@ func Acquire(
 		state := readDirectoryState(resolution.directory)
 		lock.flushers = append(lock.flushers, func() error { return resolution.publishEntry(state) })
 	}
+	lock.startWatch(file.Path)
 	return lock, nil
-}
-
-// pinInode opens filePath, or returns nil. A missing pin can cause only a needless conflict, so it yields to the program's files.
-func pinInode(filePath string) *os.File {
-	var limit unix.Rlimit
-	pin, err := os.OpenFile(filePath, unix.O_PATH, 0)
-	if err == nil && unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil && uint64(pin.Fd()) > limit.Cur/2 {
-		_ = pin.Close()
-		return nil
-	}
-	return pin
 }
 
 // acquireNames resolves file again after the grants, since the previous holder
@@ -206,8 +195,8 @@ func (l *Lock) Sequences() map[Name]uint64 {
 	return sequences
 }
 
-// Valid reports whether the lock protects its file now; see [loftlock.Lock.Valid].
-func (l *Lock) Valid() bool { return l.locks[0].Valid() }
+// Valid reports whether the lock protects its file now; see [loftlock.Lock.Valid] and [Lock.CheckPath].
+func (l *Lock) Valid() bool { return l.CheckPath(context.Background()) == nil && l.locks[0].Valid() }
 
 // Value returns the value block of the primary name; see [loftlock.Lock.Value].
 // It can be invalid after a writer has used another link to the file, or another mount point.
@@ -249,6 +238,7 @@ func (l *Lock) modifyValues(modify func(*loftlock.Lock) error) error {
 
 // Unlock writes the file's cached changes to a network file system, and then
 // releases the lock like [loftlock.Lock.Unlock], even if writing has failed.
+// Its error includes that of [Lock.CheckPath].
 func (l *Lock) Unlock(ctx context.Context) error {
 	var flushErr error
 	l.mutex.Lock()
@@ -259,10 +249,15 @@ func (l *Lock) Unlock(ctx context.Context) error {
 		flushErr = l.client.WaitUntilActive(ctx)
 	}
 	for _, flush := range flushers {
-		if l.Valid() {
+		if l.locks[0].Valid() {
 			flushErr = errors.Join(flushErr, flush())
 		}
 	}
-	_ = l.pin.Close()
-	return errors.Join(flushErr, l.releaseLocks(ctx, l.locks))
+	pathErr := l.CheckPath(ctx)
+	heldLocks.Delete(weak.Make(l))
+	l.watch.mutex.Lock()
+	l.pin.release()
+	l.pin = nil
+	l.watch.mutex.Unlock()
+	return errors.Join(flushErr, pathErr, l.releaseLocks(ctx, l.locks))
 }

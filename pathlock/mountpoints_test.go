@@ -1,12 +1,10 @@
 package pathlock_test
 
 import (
-	"context"
 	"crypto/rand"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -142,21 +140,6 @@ func TestLockInRemovedDirectoryCoversNoNewDirectory(t *testing.T) {
 	}
 }
 
-func TestNewHardLinkConflictsWithPreviousRelease(t *testing.T) {
-	knownissue.ExpectFailure(t, `try-lock of "b/link": error <nil>, expected a conflict`)
-	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
-	resolution, err := pathlock.Resolve(f.ctx, loftlock.File{Path: "a/missing"})
-	f.requireSuccess(err)
-	for _, name := range resolution.Names {
-		if !strings.Contains(name.Name, "/path/") { // A client of 23c630f lacks this name on a local disk.
-			_, err := f.first.Lock(f.ctx, name.Resource(loftlock.Write), loftlock.EX)
-			f.requireSuccess(err)
-		}
-	}
-	f.requireSuccess(createFile("a/missing"), os.Link("a/missing", "b/link"))
-	f.expectConflict("b/link", true)
-}
-
 func testCoveredWorkingDirectory(f *fixture) {
 	f.holdPath("a/comp", loftlock.EX)
 	f.expectConflictInShell(`cd a && mount -t tmpfs tmpfs "$PWD" && "$0" run -n comp true 2>&1 | grep -q "covered" && exit 9`)
@@ -182,26 +165,6 @@ func TestFileIsRenamedUnderLock(t *testing.T) {
 	f.holdPath("a/missing", loftlock.EX)
 	f.requireSuccess(createFile("a/missing"), os.Rename("a/missing", "b/renamed"))
 	f.expectConflict("b/renamed", true)
-}
-
-func TestFileIsMovedToLockedPath(t *testing.T) {
-	knownissue.ExpectFailure(t, "two exclusive locks on one file are valid")
-	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
-	first := f.holdPath("b/comp", loftlock.EX)
-	second, err := pathlock.Acquire(f.ctx, f.second, loftlock.File{Path: "a/missing"}, loftlock.Write, loftlock.EX)
-	f.requireSuccess(err)
-	defer func() { _ = second.Unlock(context.WithoutCancel(f.ctx)) }()
-	if os.Rename("b/comp", "a/missing") == nil && first.Valid() && second.Valid() {
-		t.Error("two exclusive locks on one file are valid")
-	}
-}
-
-func TestSymbolicLinkIsRetargetedUnderLock(t *testing.T) {
-	knownissue.ExpectFailure(t, `try-lock of "b/comp": error <nil>, expected a conflict`)
-	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
-	f.holdPath("current/comp", loftlock.EX)
-	f.requireSuccess(os.Remove("current"), os.Symlink("b", "current"))
-	f.expectConflict("b/comp", true)
 }
 
 func TestWriterDiesOnOtherMountpointOfLocalDisk(t *testing.T) {

@@ -74,8 +74,8 @@ type Resolution struct {
 	// isOpaque is true if only a private root exists of Path. The lock then has the sequence numbers and the value
 	// block of the opaque name, and its volume's names only exclude the spellings that the holder creates.
 	isOpaque bool
-	// file is zero unless exists.
-	file inode
+	// file is zero unless exists, and deepest is the last component that exists.
+	file, deepest inode
 	// resolvedName has Path, and inodeName is zero unless exists.
 	resolvedName, inodeName Name
 	// pathNames has the name of Path in each tree of volume.
@@ -190,6 +190,7 @@ func resolveNames(file loftlock.File, typedName, bootID string, bypassedMounts [
 	if err != nil {
 		return nil, err
 	}
+	r.deepest = deepest
 	if r.volume, err = findVolume(deepest.device, r.Path, file.Lockspace, bootID); err != nil {
 		return nil, err
 	}

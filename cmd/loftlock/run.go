@@ -45,7 +45,7 @@ The exit status is that of COMMAND, 128+N if signal N ended it, or:
   64 usage error                    71  system error
   65 the request failed             74  the storage failed
   66 no daemon at the socket        75  memory refusal under -n
-                                    76  the lock was lost`,
+                                    76  the lock was lost, or its path changed`,
 		Example: "  loftlock run /shots/010/comp.nk -- nuke -x /shots/010/comp.nk\n" +
 			"  loftlock run -s -w 2.5 /assets/tree.usd -c 'usdcat /assets/tree.usd | wc -l'",
 		Version: formatVersion(),

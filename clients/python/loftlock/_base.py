@@ -16,13 +16,14 @@ from typing import TYPE_CHECKING, Any, NoReturn, TypeVar, cast
 
 from ._client import connect_client, find_connection
 from ._clock import compute_deadline
-from ._connection import TRY_TIMEOUT, Connection, Request
+from ._connection import TRY_TIMEOUT, Connection
 from ._errors import LockLostError, LoftlockError, NotHeldError, Timeout
 from ._grant import Grant, release_grants
 from ._hold import Hold, get_current_task
 from ._interrupts import mutex
 from ._options import LockArguments, LockOptions
 from ._path import Resolution, ResourceName
+from ._request import Request
 from ._resource import Kind, Mode, Name, encode_name
 from ._steps import Call, Steps, Wait, run_steps_async
 

@@ -14,9 +14,10 @@ from typing import Any
 
 from . import _wire
 from ._clock import compute_deadline
-from ._connection import CANCEL_TIMEOUT, Connection, Request
+from ._connection import CANCEL_TIMEOUT, Connection
 from ._errors import ConnectionClosedError, Timeout, UnavailableError
 from ._interrupts import mutex
+from ._request import Request
 from ._resource import ALL_BYTES, Kind, Mode, Name, encode_lockspace, encode_name
 from ._steps import Steps, Wait, run_steps
 

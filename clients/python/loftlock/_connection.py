@@ -25,7 +25,6 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from typing import TYPE_CHECKING
 
 from . import _wire
 from ._clock import ClockComparison, compute_deadline, read_boot_time
@@ -39,11 +38,9 @@ from ._interrupts import (
     run_atomically,
 )
 from ._replay import Snapshot
+from ._request import GrantedLock, Request
 from ._resume import Resumption, Session, wait_for_close_confirmation
 from ._socket import BufferedSocket
-
-if TYPE_CHECKING:
-    from ._handle import Handle
 
 # All times are in seconds.
 CANCEL_TIMEOUT = 0.25  # for the daemon to confirm a cancellation
@@ -63,42 +60,6 @@ _logger = logging.getLogger("loftlock")
 _connections: set[Connection] = set()
 
 
-class Request:
-    """A request that waits for one event."""
-
-    __slots__ = (
-        "answer",
-        "frame",
-        "id",
-        "is_abandoned",
-        "is_canceled",
-        "is_done",
-        "queued_event",
-        "wakers",
-        "weakest_mode",
-    )
-
-    frame: bytes  # set by Connection.append_request
-
-    def __init__(self) -> None:
-        self.id = 0
-        self.answer = b""  # the event's body; stays empty if the connection ends first
-        self.is_abandoned = False
-        self.is_canceled = False
-        self.is_done = False
-        self.queued_event = b""  # the body of the last one from the present daemon
-        self.weakest_mode = 0  # of the down-conversions that wait for it
-        self.wakers: list[Callable[[], object]] = []  # one for each waiting thread or task
-
-    def accept_grant(self, body: bytes) -> None:
-        """Apply a Granted event. It may be called again with the same `body`."""
-        raise _wire.ProtocolError(f"event {body.hex()} grants a request that asked for no lock")
-
-    def has_accepted_grant(self) -> bool:
-        """Return whether `accept_grant` has taken effect, even if it was interrupted."""
-        return False
-
-
 class Connection:
     """A connection and its two threads. The mutex guards it."""
 
@@ -115,7 +76,7 @@ class Connection:
         # A listener gets each notification's body, and an empty one when its lock is lost.
         self.listeners: dict[int, Callable[[bytes], None]] = {}  # by handle
         self.holds: dict[object, object] = {}  # the Hold of each Grant that is not released
-        self.handles: dict[int, Handle] = {}  # An interrupt can leave a released one here.
+        self.handles: dict[int, GrantedLock] = {}  # An interrupt can leave a released one here.
         self.request_flags = 0  # for each Lock and Convert
         self.has_requested_lock = False  # If so, the next daemon may wait for a replay.
         self.is_connected = True  # false while the connection is paused, and after its end

@@ -59,5 +59,9 @@ class LockLostError(LoftlockError):
     """A lock ended without a call to release."""
 
 
+class PathChangedError(LockLostError):
+    """A file lock's path leads to a file that the lock has not protected throughout."""
+
+
 class ConnectionClosedError(LoftlockError, ConnectionError):
     """The connection to the daemon could not be opened, or has ended."""

@@ -5,17 +5,19 @@ from __future__ import annotations
 import math
 import time
 from collections.abc import Callable, Coroutine
-from typing import TYPE_CHECKING, Any, Protocol, cast
+from typing import Any, Protocol, cast
 
 from . import _wire
 from ._clock import compute_deadline
 from ._coherence import flush_file
-from ._connection import CANCEL_TIMEOUT, TRY_TIMEOUT, Connection, Request
+from ._connection import CANCEL_TIMEOUT, TRY_TIMEOUT, Connection
 from ._directory import publish_entry
-from ._errors import LoftlockError, SuspendedError, Timeout
+from ._errors import LoftlockError, PathChangedError, SuspendedError, Timeout
 from ._handle import Handle, discard_handles, wait_or_cancel
 from ._interrupts import mutex
 from ._path import Resolution, ResourceName
+from ._pathchange import PathWatch
+from ._request import Request
 from ._resource import Kind, Mode
 from ._steps import (
     Call,
@@ -26,9 +28,6 @@ from ._steps import (
     run_steps,
     run_steps_async,
 )
-
-if TYPE_CHECKING:
-    from ._hold import Hold
 
 # A release that must write cached data looks at this interval for the end of a suspension.
 _LEASE_POLL_INTERVAL = 0.05
@@ -47,6 +46,13 @@ class GrantOptions(Protocol):
         """Return the step that calls the blocking `function`."""
 
 
+class GrantOwner(Protocol):
+    """The part of a Hold that a Grant uses."""
+
+    def extend_grant(self, grant: Grant, mode: Mode, is_try: bool, deadline: float) -> Steps[None]:
+        """Lock in `mode` the names that the file of `grant` has gained since it was granted."""
+
+
 class Grant:
     """A granted lock of one kind. Any thread or task may use it. `Lock.grant` returns one."""
 
@@ -63,10 +69,13 @@ class Grant:
         self._conversion: object = None  # identifies the conversion in progress
         self._has_value = options.read_value
         self._is_loss_reported = False
+        self._watch: PathWatch | None = None
 
     def _activate(self, handles: list[Handle], resolution: Resolution) -> None:
         self._resolution = resolution
         self._pin = resolution.pin
+        if resolution.path:
+            self._watch = PathWatch(resolution, self._kind)
         self._primary = handles[resolution.primary_index]
         self._handles = handles
         self._update_sequence()
@@ -88,7 +97,7 @@ class Grant:
         return [pair for pair in pairs if not self._resolution.is_exclusion_only(pair[0])]
 
     def _forget(self) -> None:
-        self._pin = None
+        self._pin = self._watch = None
         with mutex:
             self._connection.holds.pop(self, None)
 
@@ -136,16 +145,53 @@ class Grant:
     @property
     def is_lost(self) -> bool:
         """Whether the connection ended while the lock was held. That is final."""
-        return not (self.is_released or self.is_valid) and bool(self._connection.close_reason)
+        return not (self.is_released or self._has_lease()) and bool(self._connection.close_reason)
 
     @property
     def is_valid(self) -> bool:
-        """Whether the lock protects its resource now. It can become true after a suspension."""
+        """Whether the lock protects its resource now. It can become true after a suspension.
+
+        For a file lock this calls lstat, and after a rename it asks the daemon for at most 1 s.
+        """
+        return not self._find_path_change() and self._has_lease()
+
+    def _has_lease(self) -> bool:
         return self._connection.refresh_lease() and not self._primary.is_released
+
+    def _find_path_change(self) -> str:
+        if not (watch := self._watch) or not self._has_lease():
+            return ""
+        if names := watch.list_unheld_names():
+            run_steps(self._check_other_holders(watch, names))
+        return watch.change
+
+    def _check_other_holders(self, watch: PathWatch, names: list[ResourceName]) -> Steps[None]:
+        with mutex:
+            grants = cast("list[Grant]", list(self._connection.holds))
+        own_grants = {
+            (name.name, handle.sequence)
+            for grant in grants
+            for name, handle in zip(grant._resolution.names, grant._handles)
+            if name in names
+        }
+        yield from watch.check_other_holders(self._connection, names, self.mode, own_grants)
+
+    def _check_path_before_release(self, may_wait: bool) -> Steps[str]:
+        if not (watch := self._watch):
+            return ""
+        if watch.may_block and self._has_lease():
+            names = yield self._options.create_call(watch.list_unheld_names, is_shielded=True)
+        else:
+            names = [] if watch.may_block else watch.list_unheld_names()
+        if names and may_wait and self._has_lease():
+            yield from self._check_other_holders(watch, names)
+        return watch.change
 
     def check_valid(self) -> None:
         """Raise NotHeldError, LockLostError or SuspendedError unless `is_valid`."""
-        if not self.is_valid:
+        if change := self._find_path_change():
+            raise PathChangedError(change)
+        if not self._has_lease():
             self._check_held()
             raise SuspendedError(f"lock {self._name!r} is suspended: the node's lease has expired")
 
@@ -199,6 +245,7 @@ class Grant:
 
         A down-conversion takes effect at once, even if its confirmation raises Timeout, and keeps
         the sequence number. Any other conversion gets a new one, or raises and keeps the mode.
+        A conversion between PR and CW ends the old mode before it returns.
         A changed value block first waits for the answer to a conversion that has timed out.
         """
         run_steps(self._convert(Mode.parse(mode), timeout, blocking))
@@ -283,7 +330,7 @@ class Grant:
         if self._resolution.path:
             with mutex:
                 self._check_held()
-                hold = cast("Hold", self._connection.holds[self])
+                hold = cast("GrantOwner", self._connection.holds[self])
             yield from hold.extend_grant(self, mode, bool(flags), deadline)
         self._update_sequence()
 
@@ -305,7 +352,7 @@ class Grant:
             yield self._options.create_call(self._write_changes, is_shielded=True)
 
     def _write_changes(self) -> None:
-        while not self.is_valid:  # During a suspension the file may not be written.
+        while not self._has_lease():  # During a suspension the file may not be written.
             if self.is_released or self.is_lost:
                 return
             time.sleep(_LEASE_POLL_INTERVAL)
@@ -355,6 +402,10 @@ def release_grants(grants: list[Grant], confirm: bool) -> Steps[None]:
     try:
         if first._resolution.volume.is_cached:
             yield from max(grants, key=lambda grant: grant.mode.covers(Mode.CW))._flush_file()
+        path_change = ""
+        for grant in grants:
+            if grant._watch and not path_change:
+                path_change = yield from grant._check_path_before_release(confirm)
         with mutex:
             for grant in grants:
                 if connection.close_reason and not grant.is_released:
@@ -367,7 +418,7 @@ def release_grants(grants: list[Grant], confirm: bool) -> Steps[None]:
                 connection.flush_output()
                 if connection.close_reason:
                     raise first._primary.create_loss_error()
-                return
+                confirmations = []
         for confirmation in filter(None, confirmations):
             yield Wait(connection, confirmation, math.inf)
             if not confirmation.answer:
@@ -377,3 +428,5 @@ def release_grants(grants: list[Grant], confirm: bool) -> Steps[None]:
         for grant in grants:
             grant._forget()
         raise
+    if path_change:
+        raise PathChangedError(path_change)

@@ -6,9 +6,10 @@ import time
 from collections.abc import Callable, Iterable
 
 from . import _wire
-from ._connection import CANCEL_TIMEOUT, Connection, Request
+from ._connection import CANCEL_TIMEOUT, Connection
 from ._errors import LockLostError, NotHeldError, Timeout
 from ._interrupts import mutex, run_atomically
+from ._request import Request
 from ._resource import Mode
 from ._steps import Steps, Wait
 

@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any, cast
 from . import _wire
 from ._client import create_locks_command, request_admin, request_range_conflicts
 from ._coherence import MISSING_ERRORS, revalidate_caches
-from ._connection import CANCEL_TIMEOUT, Connection, Request, list_holds
+from ._connection import CANCEL_TIMEOUT, Connection, list_holds
 from ._directory import record_change_time
 from ._errors import (
     LoftlockError,
@@ -32,6 +32,7 @@ from ._interrupts import mutex, reraise_interrupt, run_atomically
 from ._links import LinkSearch, add_links
 from ._options import LockOptions
 from ._path import Resolution, ResourceName, resolve_path
+from ._request import Request
 from ._resource import Mode
 from ._steps import Call, Steps, Wait
 from ._volume import is_boot_id_replaced, read_boot_id

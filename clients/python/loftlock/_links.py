@@ -18,9 +18,10 @@ from typing import Any
 
 from ._client import ENCLOSING_VARIABLE, request_admin
 from ._coherence import MISSING_ERRORS, revalidate_path, translate_errors
-from ._connection import Connection, Request
+from ._connection import Connection
 from ._errors import UnavailableError
 from ._path import Resolution, ResourceName
+from ._request import Request
 from ._steps import Call, Steps, Wait
 from ._volume import Tree
 

@@ -4,10 +4,12 @@ from __future__ import annotations
 
 import bisect
 import errno
+import fcntl
 import os
 import resource
 import stat
 import time
+import weakref
 from typing import NamedTuple
 
 from ._coherence import MISSING_ERRORS
@@ -17,6 +19,7 @@ from ._resource import Mode, clean_path, encode_name
 from ._volume import Volume, find_volume, list_blocking_mountpoints, read_file
 
 _MAX_SYMLINK_COUNT = 40  # the kernel's limit
+_SELECT_LIMIT = 1024  # FD_SETSIZE
 _MAX_WALK_COUNT = 10
 _WALK_INTERVAL = 0.01
 _INTENTION_MODES = {Mode.PR: Mode.CR, Mode.PW: Mode.CW, Mode.EX: Mode.CW}
@@ -42,6 +45,7 @@ class Resolution:
 
     __slots__ = (
         "common_names",
+        "destination",
         "directory",
         "directory_change_time",
         "file",
@@ -51,6 +55,7 @@ class Resolution:
         "path_names",
         "pin",
         "primary_index",
+        "typed_path",
         "volume",
     )
 
@@ -58,12 +63,14 @@ class Resolution:
         self.names = names  # in locking order
         self.primary_index = 0  # of the name that has the value block
         self.path = path  # absolute, without symbolic links
+        # The absolute path as given, and where it led outside Loftlock mounts. A lock has them.
+        self.typed_path = self.destination = path
         self.path_names: list[ResourceName] = []  # the name of `path` in each tree of `volume`
         self.common_names: list[ResourceName] = []  # a valid value block needs theirs
         self.directory = b""  # the nearest existing one above `path`
         self.directory_change_time: int | None = None  # see record_change_time
         self.volume = _NO_VOLUME
-        self.pin: _InodePin | None = None
+        self.pin: InodePin | None = None
         self.file: os.stat_result | None = None
         # Only a private root exists of `path`. The lock has the sequence numbers and value block of
         # the opaque name, and its volume's names only exclude spellings that the holder creates.
@@ -85,7 +92,7 @@ class Resolution:
         return [name.name for name in self.names].index(self.path)
 
 
-class _InodePin:
+class InodePin:
     """While it exists, the inode number of a removed file is not given to another file."""
 
     _descriptor = -1
@@ -94,11 +101,26 @@ class _InodePin:
         # A missing pin can cause only a needless conflict, so it yields to the program's files.
         with suppress_system_errors():
             descriptor = os.open(path, os.O_PATH)
-            if descriptor > resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2:
+            max_descriptor = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
+            if descriptor < _SELECT_LIMIT < max_descriptor:  # The program may need it for select.
+                low_descriptor = descriptor
+                try:
+                    descriptor = fcntl.fcntl(descriptor, fcntl.F_DUPFD_CLOEXEC, _SELECT_LIMIT)
+                finally:
+                    os.close(low_descriptor)
+            if descriptor > max_descriptor:
                 os.close(descriptor)
                 return
             self._identity = _read_descriptor_identity(descriptor)
             self._descriptor = descriptor
+
+    def read_path(self) -> bytes:
+        """Return the present path of the file as this machine's kernel knows it, or b""."""
+        with suppress_system_errors():
+            if _read_descriptor_identity(self._descriptor) == self._identity:
+                path = os.readlink(b"/proc/thread-self/fd/%d" % self._descriptor)
+                return b"" if path.endswith(b" (deleted)") else path
+        return b""
 
     def __del__(self) -> None:
         try:  # The program may have closed the descriptor, and reused its number.
@@ -106,6 +128,17 @@ class _InodePin:
                 os.close(self._descriptor)
         except (OSError, AttributeError, NameError, TypeError):  # also at the interpreter's exit
             pass
+
+
+_pins: weakref.WeakValueDictionary[object, InodePin] = weakref.WeakValueDictionary()
+
+
+def _pin_inode(path: bytes, status: os.stat_result) -> InodePin:
+    """Return the pin of `path`, which the locks of a directory's missing files share."""
+    key = (path, status.st_dev, status.st_ino)
+    if (pin := _pins.get(key)) is None or pin._descriptor < 0:
+        pin = _pins[key] = InodePin(path)
+    return pin
 
 
 def _read_descriptor_identity(descriptor: int) -> bytes:
@@ -184,7 +217,7 @@ def _resolve_names(
         entry = b"entry/%d/%s" % (stats[parent_depth - 1].st_ino, resolved.name.rpartition(b"/")[2])
         names.append(ResourceName(volume.lockspace, volume.prefix + entry))
         if is_locked and not exists:
-            resolution.pin = _InodePin(resolution.directory)
+            resolution.pin = _pin_inode(resolution.directory, deepest)
     if exists and not resolution.is_opaque:
         resolution.file = deepest
         names.append(
@@ -194,15 +227,37 @@ def _resolve_names(
             resolution.common_names.append(names[-1])
         # A waiter's pin would make NFS keep a file that the holder removes.
         if is_locked:
-            resolution.pin = _InodePin(resolved.name)
+            resolution.pin = _pin_inode(resolved.name, deepest)
     if ResourceName(lockspace or b"default", names[0].name) in names[1:]:
         message = "the mount's lockspace reserves this name: use the absolute path"
         raise OSError(errno.EINVAL, message, path)
+    if is_locked:
+        _record_destination(resolution, path)
     return resolution
 
 
+def _record_destination(resolution: Resolution, path: bytes) -> None:
+    path = path if path.startswith(b"/") else os.getcwdb() + b"/" + path
+    if not path.startswith((b"/proc/", b"/dev/fd/")):  # Such a link ends with its descriptor.
+        resolution.typed_path = path
+    if skipped := list_loftlock_mountpoints(resolution.volume):
+        resolution.destination = follow_path(resolution.typed_path, skipped)[0]
+
+
+def list_loftlock_mountpoints(volume: Volume) -> frozenset[bytes]:
+    """Return the mount points whose lookups can wait for the daemon."""
+    return frozenset(m.mountpoint for m in volume.mounts if m.type.endswith(b".loftlock"))
+
+
+def follow_path(path: bytes, skipped: frozenset[bytes]) -> tuple[bytes, os.stat_result | None]:
+    """Return where `path` leads, and that file. Nothing exists below the `skipped` mount points."""
+    prefixes, stats = _walk_path(path, frozenset(), skipped)
+    exists = stats and len(stats) == len(prefixes)
+    return prefixes[-1] if prefixes else b"/", stats[-1] if exists else None
+
+
 def _walk_path(
-    path: bytes, excluded_mountpoints: frozenset[bytes]
+    path: bytes, excluded_mountpoints: frozenset[bytes], skipped: frozenset[bytes] = frozenset()
 ) -> tuple[list[bytes], list[os.stat_result]]:
     """Follow every link, even a dangling one. Return each prefix, and the existing ones' status."""
     reported_paths = {}  # what the kernel says of "." and of the links of procfs
@@ -222,7 +277,7 @@ def _walk_path(
             continue
         prefix = (prefixes[-1] if prefixes else b"") + b"/" + component
         prefixes.append(prefix)
-        if len(stats) < len(prefixes) - 1:
+        if len(stats) < len(prefixes) - 1 or prefix in skipped:
             continue
         if excluded_mountpoints and not excluded_mountpoints.isdisjoint((b"/", prefix)):
             raise _LookupWouldBlockError

@@ -16,11 +16,12 @@ from typing import Any, NamedTuple
 from . import _wire
 from ._client import Client, connect_client, find_connection, request_range_conflicts
 from ._clock import compute_deadline
-from ._connection import CANCEL_TIMEOUT, TRY_TIMEOUT, Connection, Request
+from ._connection import CANCEL_TIMEOUT, TRY_TIMEOUT, Connection
 from ._errors import LockLostError, LoftlockError, MemoryLimitError, Timeout
 from ._handle import Handle, LockRequest, wait_or_cancel
 from ._interrupts import mutex
 from ._options import LockOptions
+from ._request import Request
 from ._resource import ALL_BYTES, Kind, Mode, Name, check_byte_range, encode_name
 from ._steps import Call, ReleaseCoroutine, Steps, Wait, run_steps, run_steps_async
 

@@ -6,14 +6,11 @@ The replay is derived from the frames of the original requests, so that a call r
 from __future__ import annotations
 
 import struct
-from collections.abc import Iterator, Sequence
-from typing import TYPE_CHECKING, NamedTuple, TypeVar
+from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple, Protocol, TypeVar
 
 from . import _wire
-
-if TYPE_CHECKING:
-    from ._connection import Connection, Request
-    from ._handle import Handle
+from ._request import GrantedLock, Request
 
 _ValueT = TypeVar("_ValueT")
 
@@ -31,10 +28,21 @@ _QUEUED = struct.Struct("<5xBQIII")  # kind, ticket, handles
 _REPLAY = struct.Struct("<QBBIQIQIQ")
 
 
+class ConnectionTables(Protocol):
+    """The part of a Connection that has the daemon's handles."""
+
+    handles: dict[int, GrantedLock]
+    requests: dict[int, Request]
+    releases: dict[int, Request]
+    downgrades: dict[int, Request]
+    listeners: dict[int, Callable[[bytes], None]]
+    output: bytearray
+
+
 class HeldLock(NamedTuple):
     """A lock as it was at the start of the pause."""
 
-    handle: Handle
+    handle: GrantedLock
     mode: int  # A later down-conversion may need it to store a value block.
     is_converting: bool  # whether it has a conversion with a ticket
     is_downgrading: bool  # whether it has an unconfirmed down-conversion
@@ -59,7 +67,7 @@ class HeldLock(NamedTuple):
 class Snapshot:
     """The locks and the unanswered requests of a connection at the start of its pause."""
 
-    def __init__(self, connection: Connection) -> None:
+    def __init__(self, connection: ConnectionTables) -> None:
         """The caller holds the mutex."""
         handles = [handle for handle in list(connection.handles.values()) if not handle.is_released]
         conversions = {handle.conversion for handle in handles}
@@ -97,7 +105,7 @@ class Snapshot:
             flags, byte_range, remainder = _split_frame(frame)
             yield _join_frame(frame, flags, byte_range + block + remainder)
 
-    def update_connection(self, connection: Connection) -> None:
+    def update_connection(self, connection: ConnectionTables) -> None:
         """Queue the requests without a ticket again, and replace every handle, under the mutex."""
         repeated_frames = b"".join(request.frame for request in self._repeated_requests)
         connection.output[:] = self._translate_frames(repeated_frames + connection.output)

@@ -10,7 +10,7 @@ import resource
 import select
 import time
 from collections.abc import Callable
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from . import _wire
 from ._clock import ClockComparison, read_boot_time
@@ -18,9 +18,6 @@ from ._errors import ConnectionClosedError, MemoryLimitError
 from ._interrupts import mutex
 from ._replay import Snapshot
 from ._socket import BufferedSocket
-
-if TYPE_CHECKING:
-    from ._connection import Connection
 
 _MIN_RECONNECT_DELAY = 0.02  # in seconds
 _MAX_RECONNECT_DELAY = 1.0
@@ -73,10 +70,24 @@ class Session:
         return min(timeout * _RESTART_TIMEOUT_FACTOR, remaining_lease + timeout * _OVERDUE_FACTOR)
 
 
+class PausedConnection(Protocol):
+    """The part of a Connection that a Resumption uses."""
+
+    node: int
+    close_reason: str
+    has_requested_lock: bool
+
+    def set_lease(self, deadline: int, /) -> None:
+        """Apply a lease of the next daemon."""
+
+    def replace_socket(self, socket: BufferedSocket, /) -> None:
+        """Continue on `socket`."""
+
+
 class Resumption:
     """Connects a paused connection to the next daemon, and replays a snapshot to it."""
 
-    def __init__(self, connection: Connection, session: Session, snapshot: Snapshot) -> None:
+    def __init__(self, connection: PausedConnection, session: Session, snapshot: Snapshot) -> None:
         self.is_accepted = False  # whether the next daemon's leases apply
         self._connection = connection
         self._session = session

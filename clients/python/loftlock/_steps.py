@@ -18,9 +18,10 @@ import weakref
 from collections.abc import Callable, Coroutine, Generator
 from typing import TYPE_CHECKING, Any, TypeVar, Union
 
-from ._connection import CANCEL_TIMEOUT, LEADER_TIMEOUT, Connection, Request, recover_connections
+from ._connection import CANCEL_TIMEOUT, LEADER_TIMEOUT, Connection, recover_connections
 from ._errors import Timeout
 from ._interrupts import check_not_nested, mutex, reraise_interrupt
+from ._request import Request
 
 if TYPE_CHECKING:  # Importing asyncio would triple the time that importing this package takes.
     import asyncio

@@ -63,6 +63,10 @@ class Volume(NamedTuple):
     loftlock_mountpoint: bytes = b""  # set if the names are shared with flock(2) on that mount
     is_nfs3: bool = False
 
+    def may_block(self) -> bool:
+        """Return whether a lookup can wait for another process or machine."""
+        return self.mount.type not in _DISK_FILE_SYSTEMS
+
     def is_private_root(self, root_inode: int, boot_id: bytes) -> bool:
         """Return whether the root directory is that of a whole file system of this machine."""
         is_subvolume = self.mount.type == b"btrfs" and root_inode == _SUBVOLUME_INODE

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -47,7 +48,15 @@ func newExecError(name string, cause error) error {
 
 // runCommand starts the command in group and reaps children until none is
 // left. It has its own goroutine because exec can block on a slow file system.
-func runCommand(path string, arguments []string, group jobGroup, events chan<- childEvent) {
+// With mustKeepUser, set-user-ID programs such as sudo gain no privilege.
+func runCommand(path string, arguments []string, group jobGroup, mustKeepUser bool, events chan<- childEvent) {
+	if mustKeepUser {
+		runtime.LockOSThread() // The attribute belongs to the thread.
+		if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+			events <- childEvent{outcome: newFailureOutcome(failure{ExitSystemError, os.NewSyscallError("prctl(PR_SET_NO_NEW_PRIVS)", err)}), isLast: true}
+			return
+		}
+	}
 	commandPID, err := group.startProcess(path, arguments)
 	if errors.Is(err, unix.ENOEXEC) { // As in execvp(3), a file without a header is a shell script.
 		commandPID, err = group.startProcess("/bin/sh", append([]string{"sh", path}, arguments[1:]...))

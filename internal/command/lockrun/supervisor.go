@@ -75,6 +75,10 @@ func runSupervisor(options Options, shared sharedConnection, control controlSock
 	if s.lock != nil {
 		if err := s.releaseLock(); errors.Is(err, pathlock.ErrFlush) {
 			outcome = newFailureOutcome(failure{ExitIOError, err})
+		} else if errors.Is(err, pathlock.ErrPathChanged) && outcome.ExitCode == 0 {
+			outcome = newFailureOutcome(failure{ExitLockLost, err})
+		} else if errors.Is(err, pathlock.ErrPathChanged) {
+			s.control.sendPacket(controlPacket{Type: packetNotice, Message: err.Error()})
 		}
 	}
 	outcome.Type = packetExit
@@ -180,7 +184,9 @@ func (s *supervisor) superviseCommand(arguments []string) *controlPacket {
 		unix.CloseOnExec(s.shared.socket)
 		unix.CloseOnExec(s.shared.receiver)
 	}
-	go runCommand(path, arguments, group, s.children)
+	// Only root can stop a descendant that has become another user, and a fence by lease stops nothing.
+	mustKeepUser := s.client.IsFencedByLease() && os.Geteuid() != 0
+	go runCommand(path, arguments, group, mustKeepUser, s.children)
 	return s.enforceLease(alarm)
 }
 

@@ -1,0 +1,109 @@
+"""Detecting a rename or a retargeted symbolic link under a file lock; see docs/paths.md."""
+
+from __future__ import annotations
+
+import os
+import time
+import zlib
+from typing import Any
+
+from ._client import ENCLOSING_VARIABLE, create_locks_command, request_admin
+from ._connection import Connection
+from ._errors import ConnectionClosedError, UnavailableError
+from ._interrupts import reraise_interrupt
+from ._path import Resolution, ResourceName, follow_path, list_loftlock_mountpoints
+from ._request import Request
+from ._resource import Kind, Mode, clean_path
+from ._steps import Steps, Wait
+
+_QUERY_TIMEOUT = 1.0  # in all, so that no check waits for a daemon that restarts
+# A caller that is between two of its names looks like a holder. One that stays this long is one.
+_CONFIRMATION_DELAY = 0.1
+
+
+class PathWatch:
+    """Compares a lock's path with its state at the grant."""
+
+    def __init__(self, resolution: Resolution, kind: Kind) -> None:
+        self.change = ""  # describes the first change, which is final
+        volume = resolution.volume
+        self.may_block = volume.may_block() and not volume.loftlock_mountpoint
+        self._resolution = resolution
+        self._kind = kind
+        self._pin = resolution.pin
+        # These had no other holder. Later callers conflict with the lock's own names.
+        self._cleared_names: set[ResourceName] = set()
+
+    def list_unheld_names(self) -> list[ResourceName]:
+        """Set `change` for a link that leads elsewhere. Return the names to pass to a query.
+
+        They are those of another file that is now at the path, and of the locked file's new path.
+        """
+        resolution, volume = self._resolution, self._resolution.volume
+        typed_path, destination = resolution.typed_path, resolution.destination
+        try:
+            current, file = follow_path(typed_path, list_loftlock_mountpoints(volume))
+        except OSError as error:  # The holder cannot use the path either.
+            reraise_interrupt(error)
+            return []
+        if current != destination:
+            is_removed = file is None and current == clean_path(typed_path)
+            if not (is_removed or any(name.name == current for name in resolution.names)):
+                paths = map(os.fsdecode, (typed_path, current, destination))
+                self._report_change("{!r} leads to {!r} instead of {!r}".format(*paths))
+            return []
+        is_same_file = file and resolution.file and os.path.samestat(file, resolution.file)
+        is_outside = destination == resolution.path and not volume.loftlock_mountpoint
+        if self.change or is_same_file or not is_outside:
+            return []
+        names = [b"%sflock/%d" % (volume.prefix, file.st_ino)] if file else []
+        moved = self._pin.read_path() if self._pin and resolution.file else b""
+        if moved != current and moved.startswith(volume.mount.mountpoint.rstrip(b"/") + b"/"):
+            names.append(volume.get_path_name(volume.trees[0], moved))
+        return list({ResourceName(volume.lockspace, name) for name in names} - self._cleared_names)
+
+    def _report_change(self, description: str) -> None:
+        self.change = self.change or f"the locked path has changed: {description}"
+
+    def check_other_holders(
+        self,
+        connection: Connection,
+        names: list[ResourceName],
+        mode: Mode,
+        own_grants: set[tuple[bytes, int]],
+    ) -> Steps[None]:
+        """Set `change` if one of `names` has a conflicting holder that is not in `own_grants`."""
+        deadline = time.monotonic() + _QUERY_TIMEOUT
+        enclosing_grants = os.environ.get(ENCLOSING_VARIABLE, "").split()
+
+        def request_dump(name: ResourceName) -> Steps[dict[str, Any]]:
+            command = create_locks_command(name.lockspace, name.name, self._kind)
+            return request_admin(connection, command, max(deadline - time.monotonic(), 0))
+
+        def list_holders(name: ResourceName) -> Steps[set[tuple[int, int, int]]]:
+            holders = {
+                (holder["pid"], holder["node"], holder.get("sequence", 0))
+                for holder in (yield from request_dump(name))["granted"]
+                if Mode.parse(holder["mode"]).conflicts_with(mode)
+                and (name.name, holder.get("sequence")) not in own_grants
+                and f"{zlib.crc32(name.name):x}:{holder.get('sequence')}" not in enclosing_grants
+            }
+            if not (holders and self._resolution.file):
+                return holders
+            # A caller that came after the rename holds the new path while it waits for our inode.
+            own_dump = yield from request_dump(self._resolution.names[-1])
+            waiters = {(waiter["pid"], waiter["node"]) for waiter in own_dump["waiting"]}
+            return {holder for holder in holders if holder[:2] not in waiters}
+
+        try:
+            for name in names:
+                if holders := (yield from list_holders(name)):
+                    yield Wait(connection, Request(), time.monotonic() + _CONFIRMATION_DELAY)
+                    holders &= yield from list_holders(name)
+                for pid, node, _ in holders:
+                    path = os.fsdecode(self._resolution.typed_path)
+                    holder = f"process {pid} on node {node}"
+                    self._report_change(f"after a rename, {holder} also holds the file of {path!r}")
+                self._cleared_names.add(name)
+        except (UnavailableError, ConnectionClosedError):
+            pass  # The next check asks again.

@@ -1,0 +1,83 @@
+import asyncio
+import contextlib
+import os
+import resource
+import tempfile
+import unittest
+from pathlib import Path
+
+from loftlock import AsyncFileLock, FileLock, PathChangedError
+
+from .support import ClusterTestCase, wait_until
+
+
+class PathChangeTest(ClusterTestCase):
+    def setUp(self):
+        super().setUp()
+        directory = tempfile.TemporaryDirectory()
+        self.addCleanup(directory.cleanup)
+        self.addCleanup(os.chdir, os.getcwd())
+        os.chdir(directory.name)
+        self.root = os.getcwd()
+        for name in ("a", "b"):
+            os.mkdir(name)
+            Path(name, "comp").touch()
+        os.symlink("a", "current")
+
+    def hold_path(self, path, client):
+        lock = FileLock(path, client=client)
+        lock.acquire()
+        return lock
+
+    def test_retargeted_link_is_reported(self):
+        lock = self.hold_path("current/comp", self.first)
+        os.remove("current")
+        self.assertTrue(lock.grant.is_valid)
+        os.symlink("b", "current")
+        self.assertFalse(lock.grant.is_valid)
+        self.assertRaisesRegex(PathChangedError, "leads to", lock.grant.check_valid)
+        self.assertRaises(PathChangedError, lock.release)
+        with FileLock("a/comp", 0, client=self.second):
+            self.assertFalse(lock.is_locked)
+
+    def test_asynchronous_release_reports_retargeted_link(self):
+        async def retarget_under_lock():
+            async with AsyncFileLock("current/comp", client=self.first):
+                os.remove("current")
+                os.symlink("b", "current")
+
+        self.assertRaises(PathChangedError, asyncio.run, retarget_under_lock())
+
+    def test_file_moved_to_locked_path_is_reported_to_both(self):
+        locks = [self.hold_path("b/comp", self.first), self.hold_path("a/missing", self.second)]
+        os.rename("b/comp", "a/missing")
+        # A check that the daemon does not answer within 1 s finds nothing.
+        wait_until(lambda: not any(lock.grant.is_valid for lock in locks), "both are invalid")
+        for lock in locks:
+            self.assertRaisesRegex(PathChangedError, "after a rename", lock.release)
+
+    def test_covered_changes_are_not_reported(self):
+        with FileLock("a/new", client=self.first) as final, FileLock("b/comp", client=self.first):
+            for source in ("b/comp", "a/comp"):
+                os.rename(source, "a/new")
+                self.assertTrue(final.grant.is_valid)
+            os.rename("a", "c")
+
+    def list_pins(self):
+        targets = {}
+        for name in os.listdir("/proc/self/fd"):
+            with contextlib.suppress(OSError):
+                targets[int(name)] = os.readlink(f"/proc/self/fd/{name}")
+        return [number for number, target in targets.items() if target.startswith(self.root)]
+
+    def test_missing_files_share_one_descriptor(self):
+        locks = [self.hold_path(f"a/frame.{frame}", self.first) for frame in range(3)]
+        for lock in locks:
+            self.assertEqual(len(self.list_pins()), 1)
+            lock.release()
+        self.assertEqual(self.list_pins(), [])
+
+    @unittest.skipIf(resource.getrlimit(resource.RLIMIT_NOFILE)[0] < 4096, "needs 4096 descriptors")
+    def test_pin_leaves_the_descriptors_of_select(self):
+        with FileLock("a/comp", client=self.first):
+            self.assertGreaterEqual(min(self.list_pins()), 1024)

@@ -1,0 +1,34 @@
+# Reporting a path that changes under its lock
+
+## Problem
+
+Outside a mount, a rename or a new symbolic link can put one file under two exclusive locks. Both locks were valid before a system call that
+no Loftlock process can refuse, so only detection remains. It must not fail the usual jobs: saving through a temporary file, and moving a finished file away.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Report every change of the inode at the path | Not built. Each atomic save would fail, although the path's names still exclude every later caller |
+| Try-lock the new names | Not built. It conflicts with the holder's own lock on its temporary file, and says nothing of the time before |
+| Poll in `run`, and kill the command | Not built. A publisher's switch of a link would kill every render that reads through it, and every job would add lookups on the file server |
+| **Compare the path in `Valid` and at the release** | Chosen |
+
+A retargeted link is always reported, since another holder of the new target may have come and gone. A rename is reported only beside a conflicting
+holder, which must have been there before the rename. Both sides look: one for the inode that has arrived, and one for the path to which the kernel says
+that its pinned file has moved. So the first to release finds the other.
+
+A caller that arrives after the rename holds the new path while it waits for the inode, and one between two names holds it for a round trip.
+The check removes the inode's waiters, and requires the same grant in two listings 100 ms apart.
+
+The walk stops at a Loftlock mount, whose lookups wait while the daemon restarts. The listings have 1 s in all.
+
+## Cost
+
+Python's `is_valid` of a path with four components on a local disk rises from 2.3 to 20 µs, on a loaded machine. A release makes the same walk,
+in a cycle of acquisition and release that took 0.9 to 1.5 ms there. Opaque names are unaffected.
+
+## Still open
+
+A holder that locks a missing path, creates the file and renames it has no name for that inode, and sees a missing path before and after.
+Creating the file at the grant would close that, but programs rely on the lock creating nothing.
