@@ -137,7 +137,7 @@ func checkFreeSpace(directory string) error {
 // workers, and adopt locks that take requesterBytes. Only the members' caps, roles and failure domains count.
 func CheckReplayMemory(self view.Member, peers []view.Member, workerCount int, requesterBytes int64) error {
 	capBytes, linkCount := self.CapBytes, len(peers)+1+workerCount
-	marks := placement.ComputeServerWatermarks(capBytes, append(slices.Clip(peers), self), workerCount)
+	marks := placement.ComputeServerWatermarks(capBytes, append(slices.Clip(peers), self), workerCount, 0)
 	if self.IsWorker() && len(peers) > 0 {
 		linkCount, marks = len(peers), placement.ComputeWorkerWatermarks(capBytes, peers)
 	}

@@ -396,6 +396,9 @@ func (c *coordinator) sumLoad() view.ClusterLoad {
 			load.UsedBytes += s.renewal.Report.UsedBytes
 			load.MasteredBytes += s.renewal.Report.MasteredBytes
 			load.MasterRate += s.renewal.Report.MasterRate
+			if member.Site != "" {
+				load.RemoteMasteredBytes += s.renewal.Report.MasteredBytes
+			}
 			if !member.Draining {
 				load.CapBytes += member.CapBytes
 			}

@@ -7,7 +7,8 @@ import (
 
 // AssignShards returns the shard table of the view with the given epoch and
 // members, moving as few shards of previous as it can. Members receive shards
-// in proportion to CapBytes; draining members own none unless all drain.
+// in proportion to CapBytes; draining members own none unless all drain, and those
+// outside the primary site none unless no other serves.
 //
 // dead lists the members that are declared dead and not yet fenced. They keep
 // their shards and receive none. A moved shard is out of service until they
@@ -65,18 +66,20 @@ type shardQuota struct {
 	count, limit int
 }
 
-// selectOwners returns the members of the best non-empty class: serving, then
-// draining, then dead, then demoted.
+// selectOwners returns the members of the best non-empty class: serving in the primary site,
+// then serving elsewhere, then draining, then dead, then demoted.
 func selectOwners(members []Member, dead []MemberID) []*shardQuota {
-	var classes [4][]*shardQuota
+	var classes [5][]*shardQuota
 	for _, member := range members {
 		class := 0
 		switch {
 		case member.IsDemoted():
-			class = 3
+			class = 4
 		case slices.Contains(dead, member.ID):
-			class = 2
+			class = 3
 		case member.Draining:
+			class = 2
+		case member.Site != "":
 			class = 1
 		}
 		classes[class] = append(classes[class], &shardQuota{id: member.ID, share: float64(max(member.CapBytes, 1))})

@@ -1,5 +1,7 @@
 package view
 
+import "slices"
+
 // SharesRack reports whether two members are the same, or are in one named rack of one site.
 func (m *Member) SharesRack(other *Member) bool {
 	return m.ID == other.ID || m.Rack != "" && m.Rack == other.Rack && m.Site == other.Site
@@ -23,4 +25,10 @@ func ComputeDomains(servers []Member) []MemberID {
 		domains[index] = servers[index].ID
 	}
 	return domains
+}
+
+// HasPrimaryServer reports whether one of servers is in the primary site, and is neither draining nor demoted.
+// If none is, the servers of other sites take its part.
+func HasPrimaryServer(servers []Member) bool {
+	return slices.ContainsFunc(servers, func(server Member) bool { return server.Site == "" && !server.Draining && !server.IsDemoted() })
 }

@@ -47,6 +47,8 @@ type ClusterLoad struct {
 	UsedBytes     int64
 	MasteredBytes int64
 	MasterRate    int64
+	// RemoteMasteredBytes is the part of MasteredBytes outside the primary site.
+	RemoteMasteredBytes int64 `json:",omitempty"`
 	// Samples holds the reports of a few random members.
 	Samples []LoadSample
 }

@@ -72,6 +72,9 @@ type View struct {
 	Members []Member
 	// Shards has a power-of-two length that is fixed when the cluster is created.
 	Shards []Shard
+	// LostCapBytes sums the caps of the fenced servers with a rack that have not been replaced. Their
+	// groups are in the memory reserve, which is smaller by that much until the locks fit beside a whole one.
+	LostCapBytes int64 `json:",omitempty"`
 	// Workers is complete on a server. A worker needs only the result of WorkerTable.Select.
 	Workers WorkerTable `json:",omitzero"`
 }

@@ -1,6 +1,7 @@
 package master
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
@@ -40,6 +41,10 @@ func (m *Master) sendMissingBackup(target locktable.Resource) {
 	holder := m.Table.FindWeakestLock(target, m.canHoldBackup)
 	if holder == nil {
 		return
+	}
+	if m.IsInOwnRack(holder.Owner) {
+		isInOtherRack := func(lock *locktable.Lock) bool { return m.canHoldBackup(lock) && !m.IsInOwnRack(lock.Owner) }
+		holder = cmp.Or(m.Table.FindWeakestLock(target, isInOtherRack), holder)
 	}
 	address := m.GetAddress(holder)
 	// A parked writer would have to revoke the backup again.

@@ -77,6 +77,14 @@ func (n *Node) UpdateShardAcceptance() {
 	}
 }
 
+// GetFairShare returns the node's mastered bytes in a balanced cluster.
+func (n *Node) GetFairShare() int64 {
+	if n.isRemote {
+		return n.Loads.GetRemoteShare(n.CapBytes)
+	}
+	return n.Loads.GetFairShare(n.CapBytes)
+}
+
 // Describe returns the node as package placement sees it.
 func (n *Node) Describe() placement.Node {
 	return placement.Node{
@@ -84,7 +92,8 @@ func (n *Node) Describe() placement.Node {
 		CapBytes:      n.CapBytes,
 		Watermarks:    n.Memory.Watermarks,
 		IsDraining:    n.IsDraining,
-		FairShare:     n.Loads.GetFairShare(n.CapBytes),
+		IsRemote:      n.isRemote,
+		FairShare:     n.GetFairShare(),
 		MeanRate:      n.Loads.GetMeanRate(),
 		MeanUsedBytes: n.GetMeanUsedBytes(),
 	}

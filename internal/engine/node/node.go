@@ -66,7 +66,11 @@ type Node struct {
 	IsWorker, IsDraining bool
 	// WorkerChanges says how View differs from the previous view in its workers.
 	WorkerChanges network.Changes
-	Random        *rand.Rand
+	// HasRack is set if the node is in a named rack, and a server is outside it.
+	HasRack bool
+	// isRemote is set if the node is outside the primary site, and that has a server.
+	isRemote bool
+	Random   *rand.Rand
 
 	Now, StartedAt time.Duration
 	// LeaseDeadline ends the lease that has been unbroken since LeasedSince, and was last extended at LeaseRenewedAt.
@@ -136,6 +140,7 @@ func (n *Node) SetView(next *view.View) (hasRemoved bool) {
 		panic(fmt.Sprintf("view of epoch %d after epoch %d must be later", next.Epoch, n.View.Epoch))
 	}
 	servers := n.setView(next)
+	n.setDomain()
 	n.SetCapBytes(n.CapBytes)
 	n.resetReserve()
 	return servers.HasRemoved
@@ -174,7 +179,7 @@ func (n *Node) ComputeWatermarks(capBytes int64) placement.Watermarks {
 	if n.IsWorker {
 		return placement.ComputeWorkerWatermarks(capBytes, n.View.Members)
 	}
-	return placement.ComputeServerWatermarks(capBytes, n.View.Members, n.Network.GetWorkerCapacity())
+	return placement.ComputeServerWatermarks(capBytes, n.View.Members, n.Network.GetWorkerCapacity(), n.View.LostCapBytes)
 }
 
 // CountRequesters returns a bound on the number of servers and workers.

@@ -55,6 +55,8 @@ type Node struct {
 	FairShare, MeanUsedBytes int64
 	MeanRate                 int64
 	IsDraining               bool
+	// IsRemote is set outside the primary site. Such a node gets groups only by affinity, or when no other has memory.
+	IsRemote bool
 }
 
 // GetShedLevel returns the usage above which the node sheds groups. It follows
@@ -74,7 +76,7 @@ func (n *Node) isBalancedWith(bytes int64, factor float64) bool {
 
 // OffersFirstUse reports whether the node offers to master a new group that it uses first.
 func (n *Node) OffersFirstUse() bool {
-	return !n.IsDraining && n.UsedBytes < scale(n.GetShedLevel(), memoryAcceptFraction) &&
+	return !n.IsDraining && !n.IsRemote && n.UsedBytes < scale(n.GetShedLevel(), memoryAcceptFraction) &&
 		n.isBalancedWith(0, firstUseLimit)
 }
 
@@ -100,7 +102,7 @@ func (n *Node) AcceptsFromFullerNode(bytes, sourceFill int64) bool {
 // and the RunState for TriggerAffinity.
 func (n *Node) AcceptsMigration(trigger Trigger, bytes, metric int64) bool {
 	switch {
-	case n.IsDraining:
+	case n.IsDraining, n.IsRemote && (trigger == TriggerBalance || trigger == TriggerLoad):
 		return false
 	case trigger == TriggerDrain:
 		return n.UsedBytes+bytes <= n.Watermarks.Rebuild
@@ -186,7 +188,7 @@ func (n *Node) DecideRebalanceRequest(wasRequesting bool, interval time.Duration
 	}
 	bytes := scale(ComputeMigrationRate(n.FairShare), interval.Seconds())
 	hasMemory := n.UsedBytes+bytes < scale(n.GetShedLevel(), memoryAcceptFraction)
-	if n.IsDraining || !hasMemory || n.MasteredBytes >= min(scale(n.FairShare, limit), n.FairShare-balanceSlackBytes) {
+	if n.IsDraining || n.IsRemote || !hasMemory || n.MasteredBytes >= min(scale(n.FairShare, limit), n.FairShare-balanceSlackBytes) {
 		return 0
 	}
 	return bytes

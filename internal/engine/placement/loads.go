@@ -28,7 +28,9 @@ type nodeLoad struct {
 	member view.Member
 	// isReplaying marks a successor, whose free memory is that of the locks that are yet to be replayed.
 	isReplaying bool
-	reported    LoadMetrics
+	// isRemote marks a member outside the primary site, if that has a server.
+	isRemote bool
+	reported LoadMetrics
 	// sentBytes have been sent to the node since its report.
 	sentBytes  int64
 	reportedAt time.Duration
@@ -49,6 +51,8 @@ type Loads struct {
 	random  *rand.Rand
 	nodes   []nodeLoad // sorted by member ID
 	cluster view.ClusterLoad
+	// remoteCapBytes sums the caps of the remote members that are not draining.
+	remoteCapBytes int64
 }
 
 // NewLoads returns an empty table that draws its choices from random.
@@ -56,12 +60,16 @@ func NewLoads(random *rand.Rand) *Loads { return &Loads{random: random} }
 
 // SetMembers replaces the members and keeps what is known of those that remain.
 func (l *Loads) SetMembers(members []view.Member) {
-	nodes := make([]nodeLoad, len(members))
+	nodes, hasPrimaryServer := make([]nodeLoad, len(members)), view.HasPrimaryServer(members)
+	l.remoteCapBytes = 0
 	for index, member := range members {
 		if known := l.find(member.ID); known != nil {
 			nodes[index] = *known
 		}
 		nodes[index].member, nodes[index].isReplaying = member, false
+		if nodes[index].isRemote = member.Site != "" && hasPrimaryServer; nodes[index].isRemote && !member.Draining {
+			l.remoteCapBytes += member.CapBytes
+		}
 	}
 	l.nodes = nodes
 	for _, member := range members {
@@ -126,8 +134,18 @@ func (l *Loads) computeFraction(totalBytes int64) float64 {
 // GetMeanUsage returns the cluster's used bytes as a fraction of its caps.
 func (l *Loads) GetMeanUsage() float64 { return l.computeFraction(l.cluster.UsedBytes) }
 
-// GetFairShare returns the mastered bytes of a node with capBytes in a balanced cluster.
+// GetFairShare returns the mastered bytes of a node with capBytes in a balanced primary site.
 func (l *Loads) GetFairShare(capBytes int64) int64 {
+	if l.remoteCapBytes == 0 {
+		return l.GetRemoteShare(capBytes)
+	}
+	// The summary lacks the members that have not reported.
+	primaryCapBytes := max(l.cluster.CapBytes-l.remoteCapBytes, capBytes)
+	return scale(capBytes, float64(l.cluster.MasteredBytes-l.cluster.RemoteMasteredBytes)/float64(primaryCapBytes))
+}
+
+// GetRemoteShare is GetFairShare outside the primary site: the node's part of all sites' groups, which bounds what affinity brings.
+func (l *Loads) GetRemoteShare(capBytes int64) int64 {
 	return scale(capBytes, l.computeFraction(l.cluster.MasteredBytes))
 }
 
@@ -176,6 +194,7 @@ func (l *Loads) estimateScore(node *nodeLoad, goal Goal, now time.Duration) floa
 // ChooseTarget returns the better of two random members that may take a group
 // of the given size, or zero if there is none. It never returns excluded, and
 // returns a draining member only if all members drain and excluded is zero. It likewise avoids silent and replaying members.
+// It returns a remote member only if none of the primary site may take the group.
 func (l *Loads) ChooseTarget(goal Goal, bytes int64, excluded view.MemberID, now time.Duration) view.MemberID {
 	const candidateCount = 2
 	var best *nodeLoad
@@ -192,7 +211,7 @@ func (l *Loads) ChooseTarget(goal Goal, bytes int64, excluded view.MemberID, now
 }
 
 func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Duration) *nodeLoad {
-	var replaying, silent, draining *nodeLoad
+	var remote, replaying, silent, draining *nodeLoad
 	areAllDraining := true
 	// A scan alone would favor the node that follows a run of full ones.
 	const randomProbeCount = 8
@@ -213,13 +232,15 @@ func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Dura
 			silent = node
 		case node.isReplaying:
 			replaying = node
+		case node.isRemote:
+			remote = node
 		default:
 			return node
 		}
 	}
 	switch {
-	case excluded != 0:
-		return nil
+	case excluded != 0, remote != nil:
+		return remote
 	case areAllDraining:
 		return draining
 	}

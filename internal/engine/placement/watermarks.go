@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
@@ -30,32 +29,18 @@ type Watermarks struct {
 func ComputeRecordLimit(capBytes int64) int64 { return scale(capBytes, 0.94) }
 
 // ComputeWatermarks returns the thresholds of a node with capBytes among members.
-// The reserves above Admission together hold the state of the largest nodes that may fail. A predecessor has none.
+// The reserves above Admission together hold the state of the largest nodes that may fail, or of the largest rack.
 func ComputeWatermarks(capBytes int64, members []view.Member) Watermarks {
-	return ComputeServerWatermarks(capBytes, members, 0)
+	return ComputeServerWatermarks(capBytes, members, 0, 0)
 }
 
-// ComputeServerWatermarks is ComputeWatermarks for a server that also has links to workerCount workers.
-func ComputeServerWatermarks(capBytes int64, members []view.Member, workerCount int) Watermarks {
-	var caps []int64
-	for _, member := range members {
-		if member.Successor == 0 {
-			caps = append(caps, member.CapBytes)
-		}
-	}
-	slices.Sort(caps)
-	failureCount := min(max(len(caps)/4, 1), 2, len(caps)-1)
-	var totalBytes, survivingBytes int64
-	for index, memberCap := range caps {
-		totalBytes += memberCap
-		if index < len(caps)-failureCount {
-			survivingBytes += memberCap
-		}
-	}
+// ComputeServerWatermarks is ComputeWatermarks for a server that also has links to workerCount workers, in a view with lostCapBytes.
+func ComputeServerWatermarks(capBytes int64, members []view.Member, workerCount int, lostCapBytes int64) Watermarks {
+	reserve := computeReserve(members, lostCapBytes)
 	records := max(min(ComputeRecordLimit(capBytes), capBytes-computeLinkReserve(len(members)+workerCount)), capBytes/2)
-	fraction := max(float64(survivingBytes)/float64(totalBytes)-reserveMargin, minAdmissionFraction)
-	marks := Watermarks{Group: scale(caps[0], 0.045), Rebuild: scale(records, 0.98), Records: records, FailureCount: failureCount}
-	marks.setAdmission(min(scale(capBytes, maxAdmissionFraction), scale(records, fraction)))
+	marks := Watermarks{Group: scale(reserve.smallestCapBytes, 0.045), Rebuild: scale(records, 0.98), Records: records, FailureCount: reserve.failureCount}
+	marks.setAdmission(min(scale(capBytes, maxAdmissionFraction*max(reserve.rackSurvivorFraction, minAdmissionFraction)),
+		scale(records, max(reserve.survivorFraction-reserveMargin, minAdmissionFraction))))
 	return marks
 }
 

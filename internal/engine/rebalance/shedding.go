@@ -189,7 +189,7 @@ func (r *Rebalancer) hasBudget() bool {
 	if r.Activity.Master.Get()+r.Activity.Client.Get() >= minBusyRate {
 		burstTime = busyBurstTime
 	}
-	rate := float64(max(placement.ComputeMigrationRate(r.Loads.GetFairShare(r.CapBytes)), r.shedding.BytesPerSecond))
+	rate := float64(max(placement.ComputeMigrationRate(r.GetFairShare()), r.shedding.BytesPerSecond))
 	return r.shedding.budget.Refill(r.Now, rate, rate*burstTime.Seconds()) > 0
 }
 

@@ -2,6 +2,7 @@
 //
 // A group is rebuilt on one node. Each node's memory reserve holds a group of up to placement.Watermarks.Group.
 // The master of a larger one has other nodes, the standbys, reserve the group's size: one for each death that the reserve covers.
+// The first of them is in another rack.
 package standby
 
 import (
@@ -30,6 +31,8 @@ type group struct {
 	cell        arena.Cell
 	hash, token uint32
 	cellCount   int
+	// isFirst is set on the one record of the group whose standby must be in another rack.
+	isFirst bool
 	// standby, unless it is zero, has reserved reservedCells.
 	standby       view.MemberID
 	reservedCells int
@@ -73,7 +76,7 @@ func (s *Groups) SetSize(cell arena.Cell, hash uint32, cellCount int) {
 		}
 	}
 	for ; recordCount < max(s.Memory.FailureCount, 1); recordCount++ {
-		s.groups = append(s.groups, &group{cell: cell, hash: hash, token: s.AllocateToken(), cellCount: cellCount})
+		s.groups = append(s.groups, &group{cell: cell, hash: hash, token: s.AllocateToken(), cellCount: cellCount, isFirst: recordCount == 0})
 		s.continueSearch(s.groups[len(s.groups)-1])
 	}
 }
@@ -107,11 +110,11 @@ func (s *Groups) GetLimit(cell arena.Cell) (reservedCells int, isLimited bool) {
 	return reservedCells, reservedCells != math.MaxInt
 }
 
-// chooseCandidate returns a node that has no other reservation for the group, or zero.
+// chooseCandidate returns an eligible node, or zero.
 func (s *Groups) chooseCandidate(current *group, cellCount int) view.MemberID {
 	for range placement.MaxCreateAttempts {
 		id := s.Loads.ChooseTarget(placement.GoalFreeMemory, store.ToBytes(cellCount), s.Self, s.Now)
-		if id == 0 || !s.isOtherStandby(current, id) {
+		if id == 0 || s.isEligible(current, id) {
 			return id
 		}
 	}
@@ -124,15 +127,16 @@ func (s *Groups) choosePolledMember(current *group) view.MemberID {
 	for index := len(s.View.Members) - 1; index >= 0; index-- {
 		id := s.View.Members[index].ID
 		if (current.pollBound == 0 || id < current.pollBound) && id != s.Self && !s.View.Members[index].Draining &&
-			!s.Network.IsSilent(id) && s.FindPredecessor(id) == 0 && !s.isOtherStandby(current, id) {
+			!s.Network.IsSilent(id) && s.FindPredecessor(id) == 0 && s.isEligible(current, id) {
 			return id
 		}
 	}
 	return 0
 }
 
-func (s *Groups) isOtherStandby(current *group, id view.MemberID) bool {
-	return slices.ContainsFunc(s.groups, func(other *group) bool {
+// isEligible reports whether a node has no other reservation for the group, and is in a suitable rack.
+func (s *Groups) isEligible(current *group, id view.MemberID) bool {
+	return (!current.isFirst || !s.IsInOwnRack(id)) && !slices.ContainsFunc(s.groups, func(other *group) bool {
 		return other != current && other.cell == current.cell && (other.standby == id || other.candidate == id)
 	})
 }
@@ -197,14 +201,14 @@ func (s *Groups) restartSearch(current *group) {
 	s.cancelReservation(current, current.standby)
 	s.cancelReservation(current, current.candidate)
 	// A new token makes a late answer void.
-	*current = group{cell: current.cell, hash: current.hash, token: s.AllocateToken(), cellCount: current.cellCount}
+	*current = group{cell: current.cell, hash: current.hash, token: s.AllocateToken(), cellCount: current.cellCount, isFirst: current.isFirst}
 }
 
 // RunHousekeeping replaces the nodes that are dead, draining or silent, and shrinks oversized reservations.
 func (s *Groups) RunHousekeeping() {
 	for _, current := range s.groups {
 		member := s.View.FindMember(current.standby)
-		isLost := current.standby != 0 && (member == nil || member.Draining)
+		isLost := current.standby != 0 && (member == nil || member.Draining || current.isFirst && s.IsInOwnRack(member.ID))
 		isSilent := current.candidate != 0 && s.Now-current.askedAt > answerTimeout
 		if isSilent && !isLost && current.standby != 0 { // Its reservation may be the only one that fits.
 			if current.candidate != current.standby {

@@ -14,7 +14,9 @@ func (s *simulation) sumLoad(getReport func(*node) (view.LoadReport, bool)) (loa
 				load.CapBytes += member.member.CapBytes
 			}
 			load.UsedBytes += report.UsedBytes
-			load.MasteredBytes += report.MasteredBytes
+			if load.MasteredBytes += report.MasteredBytes; member.member.Site != "" {
+				load.RemoteMasteredBytes += report.MasteredBytes
+			}
 		}
 	}
 	return load

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+	"github.com/lofthouse-pictures/loftlock/internal/engine"
 )
 
 // RunWithRacks has servers in racks. In each cycle some of a rack fall silent together, and further faults and views
@@ -15,6 +16,7 @@ func RunWithRacks(seed uint64, trace io.Writer) (Result, error) {
 	return simulate(seed, trace, func(s *simulation) {
 		s.drawOverlapScenario()
 		s.scenario.nodeCount, s.scenario.rackCount = 4+s.random.IntN(4), drawElement(s.random, 0, 2, 3, 3)
+		s.scenario.hasRemoteRack = seed%3 == 0
 		s.scenario.groupCount *= drawElement(s.random, 1, 3)
 		if seed%2 == 0 {
 			s.workers = workerScenario{count: 1 + s.random.IntN(3), faultPeriod: drawElement(s.random, 100, 400)}
@@ -41,12 +43,15 @@ func RunWithRacks(seed uint64, trace io.Writer) (Result, error) {
 	})
 }
 
-// getRack returns the rack of the server with the given node number.
-func (s *scenario) getRack(node uint32) string {
+// getDomain returns the rack and site of the server with the given node number.
+func (s *scenario) getDomain(node uint32) (rack, site string) {
 	if s.rackCount == 0 {
-		return ""
+		return "", ""
 	}
-	return fmt.Sprint("rack-", int(node)%s.rackCount)
+	if s.hasRemoteRack && int(node)%s.rackCount == 0 {
+		site = "remote"
+	}
+	return fmt.Sprint("rack-", int(node)%s.rackCount), site
 }
 
 // silenceRack stalls links of most servers of one rack, which run on or crash, and demotes them in one view.
@@ -99,4 +104,35 @@ func (s *simulation) injectFaultBesideRack() {
 		owner := drawElement(s.random, s.getLastView().Shards...).Owner
 		s.commitHandover(func(shard view.Shard) bool { return shard.Owner == owner })
 	}
+}
+
+// RunRackLoss fills a cluster with racks until it refuses locks, and removes a rack in one view.
+// Every group must then get a master, and the cluster must admit as much as before.
+func RunRackLoss(seed uint64) (Result, error) {
+	return simulate(seed, nil, func(s *simulation) {
+		nodeCount := max(s.setTightScenario(2*engine.MinCapBytes), 6)
+		s.scenario.rackCount = 2 + s.random.IntN(2)
+		s.join(nodeCount)
+		s.fillDirectories()
+		s.step = 0
+		s.waitForShedding()
+		admittedBytes, first := s.sumAdmissionBytes(), drawElement(s.random, s.nodes...)
+		for _, lost := range s.nodes {
+			if lost.member.SharesRack(&first.member) {
+				if s.lostCapBytes += lost.member.CapBytes; lost != first {
+					s.stopNode(lost)
+				}
+			}
+		}
+		if s.checkRecoveryFrom(first); s.sumAdmissionBytes() < admittedBytes*9/10 {
+			s.failf("cap: the cluster admits %d bytes after the loss of a rack, and %d before", s.sumAdmissionBytes(), admittedBytes)
+		}
+	})
+}
+
+func (s *simulation) sumAdmissionBytes() (totalBytes int64) {
+	for _, server := range s.nodes {
+		totalBytes += server.engine.GetStatistics().AdmissionBytes
+	}
+	return totalBytes
 }

@@ -22,3 +22,10 @@ func TestSimulatorEndsLeaseOfDemotedNode(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestRackLossLeavesEveryGroupMastered(t *testing.T) {
+	total := sumResults(t, *seedCount/20, RunRackLoss)
+	if !t.Failed() && *seedCount >= 300 && min(total.RefusedCount, total.RebuiltCount) == 0 {
+		t.Errorf("some kind of event never happened: %+v", total)
+	}
+}

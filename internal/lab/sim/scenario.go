@@ -73,6 +73,8 @@ type scenario struct {
 	stepCount    int
 	// rackCount, unless it is zero, spreads the servers over that many racks.
 	rackCount int
+	// hasRemoteRack puts the first of them in another site.
+	hasRemoteRack bool
 	// The first protectedNodeCount nodes never fail, and only they fill the cluster, so that their locks outgrow the
 	// survivors.
 	protectedNodeCount int
