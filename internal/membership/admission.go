@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,6 +22,8 @@ const (
 	maxRejoinDelayFactor = 4
 	// maxRecoveryWaitFactor bounds the wait for a recovery that a defect keeps from finishing.
 	maxRecoveryWaitFactor = 10
+	// departureRetentionFactor covers the delay of a removed member's messages, and of a deposed coordinator's agents.
+	departureRetentionFactor = 10
 )
 
 // changeTimes has the times at which a replica applied changes, by incarnation. It lets a new
@@ -52,13 +55,40 @@ func (t *changeTimes) recordChange(now time.Duration, applied *replicated.Change
 		delete(t.deaths, departed.Incarnation)
 		t.removals[departed.Incarnation] = now
 	}
-	if len(t.removals) > 2*replicated.MaxDepartureCount {
-		maps.DeleteFunc(t.removals, func(incarnation uint64, _ time.Duration) bool {
-			return !slices.ContainsFunc(current.Departures, func(d replicated.Departure) bool {
-				return d.Incarnation == incarnation
-			})
-		})
+	if len(t.removals) > 2*(replicated.MinDepartureCount+len(current.Departures)+len(current.WorkerDepartures)) {
+		retained := map[uint64]time.Duration{}
+		for _, departed := range slices.Concat(current.Departures, current.WorkerDepartures) {
+			if removalTime, isKnown := t.removals[departed.Incarnation]; isKnown {
+				retained[departed.Incarnation] = removalTime
+			}
+		}
+		t.removals = retained
 	}
+}
+
+// findExpiredVersion returns the next Header.ExpiredVersion. A departure is kept for departureRetentionFactor failure
+// timeouts after any agent against it has ended. So the rate of removals bounds the history, and no burst shortens it.
+func (c *coordinator) findExpiredVersion() uint64 {
+	current := c.getState()
+	lists, retention := [...][]replicated.Departure{current.Departures, current.WorkerDepartures}, departureRetentionFactor*c.config.FailureTimeout
+	expiredVersion := current.Version
+	for _, departures := range lists {
+		retained := replicated.FindFirst(departures, func(departed *replicated.Departure) bool {
+			if departed.Version <= current.ExpiredVersion {
+				return false
+			}
+			return c.now < cmp.Or(c.replica.changeTimes.removals[departed.Incarnation], c.startTime)+departed.AgentTimeout+retention
+		})
+		if retained != nil {
+			expiredVersion = min(expiredVersion, retained.Version-1)
+		}
+	}
+	for _, departures := range lists { // A change is worth its cost only if it drops many.
+		if len(departures) >= 2*replicated.MinDepartureCount && departures[replicated.MinDepartureCount-1].Version <= expiredVersion {
+			return expiredVersion
+		}
+	}
+	return current.ExpiredVersion
 }
 
 // newFailureHistory returns the history of member, whose death is being committed, or nil if it is empty.

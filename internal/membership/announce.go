@@ -38,8 +38,10 @@ func (c *coordinator) startAnnouncement() {
 	for _, v := range c.getState().Voters {
 		add(v.Address)
 	}
-	for index := range c.getState().Members {
-		add(c.getState().Members[index].Address)
+	for member := range c.getState().AllRecords() {
+		if !member.IsWorker() || !member.IsDemoted() && member.Stage == replicated.StageAlive { // The others ask the voters.
+			add(member.Address)
+		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(c.addresses)) {
 		add(c.addresses[node])
@@ -68,6 +70,10 @@ func (c *coordinator) continueAnnouncement() {
 		c.send(&Message{To: replicated.Peer{Address: address}, Update: &update{Term: c.term}})
 		if member := c.findMemberAt(address); member != nil {
 			c.detector.DeferSuspicion(c.now, member.ID)
+			if c.sessions[member.ID].callTime = c.now; member.IsWorker() { // Most of them may have vanished.
+				a.deadlines[address] = c.now + c.timing.heartbeat/2
+				c.wakeAt(a.deadlines[address])
+			}
 		}
 	}
 }

@@ -154,7 +154,7 @@ func (c *Config) Validate() error {
 
 func (c *Config) newJoinRequest() *joinRequest {
 	return &joinRequest{
-		Name: c.Name, Role: c.Role, Rack: c.Rack, Site: c.Site, CapBytes: c.CapBytes, FailureTimeout: c.FailureTimeout, Fence: c.Fence,
+		Name: c.Name, Rack: c.Rack, Site: c.Site, CapBytes: c.CapBytes, FailureTimeout: c.FailureTimeout, Fence: c.Fence,
 	}
 }
 

@@ -82,6 +82,9 @@ type coordinator struct {
 	deltas  map[uint64]*sharedDelta
 	// shardless lists the members whose shards this coordinator has moved away for memory.
 	shardless []view.MemberID
+	workers   workerPlanner
+	// jobReporters has the other members whose last renewal lists a running fence program.
+	jobReporters map[view.MemberID]*session
 }
 
 // session is what the coordinator knows about one member.
@@ -94,9 +97,12 @@ type session struct {
 	renewalTime time.Duration
 	// recoveredEpoch is the latest epoch in which the member has reported no recovery.
 	recoveredEpoch uint32
-	// sentVersion was first sent at stateSendTime, which is zero if it may have been lost.
-	sentVersion   uint64
-	stateSendTime time.Duration
+	// sentVersion is the last version that was sent. The member is to confirm awaitedVersion, unless that is zero.
+	// It was sent at stateSendTime, which is zero if it may have been lost.
+	sentVersion, awaitedVersion uint64
+	stateSendTime               time.Duration
+	// callTime is when this coordinator announced itself to the member, or zero.
+	callTime time.Duration
 	// leaveTime is when the member first asked to leave.
 	leaveTime time.Duration
 	// drainWaitCondition is the last result of findDrainWaitCondition.
@@ -150,12 +156,13 @@ func (m *Machine) startCoordinator() {
 		witnessContacts: map[uint32]witnessContact{}, deltas: map[uint64]*sharedDelta{},
 		detector: detector.New(m.config.Node, m.config.FailureTimeout, m.now),
 	}
-	m.coordinator = c
+	m.coordinator, c.workers, c.jobReporters = c, workerPlanner{coordinator: c}, map[view.MemberID]*session{}
 	m.replica.quorumDeadline = m.now + m.replica.getQuorumTimeout()
 	m.logger.Info("became the coordinator", "term", c.term)
 	current := c.getState()
-	c.policyPaused, c.startMemberCount = current.PolicyPaused, len(current.Members)
+	c.policyPaused, c.startMemberCount = current.PolicyPaused, current.CountMembers()
 	c.createSessions(current.Members, current.Version)
+	c.createSessions(current.Workers, current.Version)
 	if known := m.member.state; known != nil && known.Version < current.Version {
 		m.shutdown.minExitTime = m.now + m.timing.quorum
 	}
@@ -164,7 +171,7 @@ func (m *Machine) startCoordinator() {
 		m.member.outageDeadline, m.peerServiceDeadline = m.now+m.config.RestartTimeout, 0
 	}
 	c.wasInService = m.member.hasSteadyLease() || m.now < m.peerServiceDeadline
-	for _, member := range current.Members {
+	for member := range current.AllRecords() {
 		if v := replicated.FindVoterOfNode(current.Voters, member.Node); v != nil {
 			c.hasSurvivor = c.hasSurvivor || m.replica.senders[v.ID].incarnation == member.Incarnation
 		}
@@ -189,7 +196,7 @@ func (m *Machine) stopCoordinator() {
 		return
 	}
 	m.logger.Info("stopped being the coordinator", "term", m.coordinator.term)
-	m.coordinator = nil
+	m.coordinator, m.unfenced = nil, unfencedIndex{}
 	for incarnation := range m.runningJobs {
 		m.inheritedJobs[incarnation] = true
 	}
@@ -209,6 +216,7 @@ func (c *coordinator) createSessions(members []replicated.Record, sentVersion ui
 		if member.Stage == replicated.StageAlive {
 			c.detector.AddMember(c.now, detector.Member{
 				Target: newProbeTarget(&member), Node: member.Node, FailureTimeout: member.FailureTimeout,
+				Role: member.Role, Rack: member.Rack, Site: member.Site,
 			})
 		}
 	}
@@ -239,9 +247,7 @@ func (c *coordinator) handleRenewal(message *Message) {
 	if s.renewal != nil && r.SendTime < s.renewal.SendTime {
 		return
 	}
-	if r.Version > s.sentVersion || c.canResend(s) {
-		s.sentVersion = r.Version
-	}
+	c.noteConfirmedVersion(s, r.Version)
 	if s.deathCause != "" {
 		c.sendUpdate(member, nil)
 		return
@@ -260,6 +266,9 @@ func (c *coordinator) handleRenewal(message *Message) {
 		HeldLocks: r.Report.HeldLocks, Unreachable: r.Report.Unreachable, PauseDuration: r.PauseDuration,
 	})
 	s.noteRenewal(r, c.now)
+	if delete(c.jobReporters, r.ID); len(r.FencingNodes) > 0 && r.ID != c.member.id {
+		c.jobReporters[r.ID] = s
+	}
 	c.noteReportedFences(r.FencedIncarnations)
 	c.handleServiceRequest(member, r.Service)
 	c.startSilenceChecks(r.Suspects...)
@@ -381,7 +390,9 @@ func (c *coordinator) grantLeases(renewals []waitingRenewal) {
 		}
 		s.grantTime = max(s.grantTime, waiting.receiptTime)
 		load := totals
-		load.Samples = c.sampleLoad(member.ID)
+		if !member.IsWorker() {
+			load.Samples = c.sampleLoad(member.ID)
+		}
 		service := c.newServiceGrant(member, waiting.renewal.Service)
 		c.sendUpdate(member, &grant{SendTime: waiting.renewal.SendTime, Load: load, Service: service})
 	}

@@ -30,6 +30,8 @@ type demotionProgress struct {
 	// This coordinator last proposed to demote the member at demotionTime, for the view with proposedDemotionEpoch.
 	demotionTime          time.Duration
 	proposedDemotionEpoch uint32
+	// isReported is set if a server has found this worker silent since serviceTime.
+	isReported bool
 }
 
 // getDemotionAge counts from the start of the term for a demotion by an earlier coordinator.
@@ -117,17 +119,25 @@ func (c *coordinator) isRebuilding(silentID view.MemberID) bool {
 // canCommitOptionalChange reports whether a view that the cluster does not need can be committed safely.
 // A write to a faulty disk would stop the quorum checks, and without a usable clock no epoch is spare.
 func (c *coordinator) canCommitOptionalChange(d *draft) bool {
-	hasDiskFault := func(v replicated.Voter) bool {
-		member := c.getState().FindNode(v.Node)
-		if member == nil || member.Stage != replicated.StageAlive {
-			return false
-		}
-		latest := c.sessions[member.ID].renewal
-		return latest != nil && latest.HasDiskFault
-	}
 	limit, isUsable := getEpochLimit(c.config.GetWallTime(), c.epochOffset, d.Epoch)
 	return isUsable && d.getNextEpoch()+reservedEpochCount <= limit && c.hasRecentQuorum() &&
-		!slices.ContainsFunc(d.Voters, hasDiskFault)
+		!slices.ContainsFunc(d.Voters, c.hasDiskFault)
+}
+
+func (c *coordinator) hasDiskFault(v replicated.Voter) bool {
+	member := c.getState().FindNode(v.Node)
+	if member == nil || member.Stage != replicated.StageAlive {
+		return false
+	}
+	latest := c.sessions[member.ID].renewal
+	return latest != nil && latest.HasDiskFault
+}
+
+// canStoreChange reports whether a quorum of the voters, this one among them, has working disks.
+func (c *coordinator) canStoreChange() bool {
+	voters := c.getState().Voters
+	working := slices.DeleteFunc(slices.Clone(voters), func(v replicated.Voter) bool { return c.hasDiskFault(v) || !c.isResponsive(v) })
+	return c.getDiskFault() == nil && len(working) >= replicated.GetQuorumSize(len(voters))
 }
 
 // planPromotions promotes the demoted members that have answered their demotion. A delay would prolong the wait of every
@@ -240,6 +250,9 @@ func (m *member) logDemotion() {
 func (c *coordinator) noteView(applied *replicated.Change) {
 	c.viewTime = c.now
 	for _, member := range applied.Members {
+		if member.IsWorker() {
+			continue
+		}
 		switch applied.Epoch {
 		case member.DemotedEpoch:
 			c.logger.Warn("demoted a silent member; it keeps its locks", "demoted_node", member.Node, "epoch", applied.Epoch)

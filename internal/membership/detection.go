@@ -104,8 +104,7 @@ func (c *coordinator) handleProbeReport(message *Message) {
 
 func (c *coordinator) detectFailures() {
 	current := c.getState()
-	for index := range current.Members {
-		member := &current.Members[index]
+	for member := range current.AllRecords() {
 		c.detector.SetReplaceable(member.ID, isReplaceable(member))
 		if c.now < c.getRestartDeadline(member)-member.FailureTimeout {
 			c.detector.ClearSuspicion(c.now, member.ID) // The deadline may have moved.
@@ -146,7 +145,7 @@ func (c *coordinator) findPeer(node uint32) replicated.Peer {
 }
 
 func (c *coordinator) findMemberAt(address string) *replicated.Record {
-	return replicated.FindFirst(c.getState().Members, func(r *replicated.Record) bool {
+	return c.getState().FindRecord(func(r *replicated.Record) bool {
 		return r.Address == address && r.Stage == replicated.StageAlive
 	})
 }
@@ -154,7 +153,9 @@ func (c *coordinator) findMemberAt(address string) *replicated.Record {
 func (c *coordinator) handleDisconnect(address string) {
 	if member := c.findMemberAt(address); member != nil {
 		c.sessions[member.ID].stateSendTime = 0
-		c.scheduleRedial(member)
+		if !member.IsWorker() || !member.IsDemoted() { // The observers probe a sample of the silent workers.
+			c.scheduleRedial(member)
+		}
 	}
 }
 
@@ -170,8 +171,7 @@ func (c *coordinator) scheduleRedial(member *replicated.Record) {
 }
 
 func (c *coordinator) redialMembers() {
-	for index := range c.getState().Members {
-		member := &c.getState().Members[index]
+	for member := range c.getState().AllRecords() {
 		if s := c.sessions[member.ID]; s.redialTime > c.now {
 			c.planSoon(s.redialTime)
 		} else if s.redialTime != 0 {

@@ -83,9 +83,8 @@ func (d *diskCheck) hasAnswered(node uint32) bool {
 
 // listMissing returns the live members and the witnesses that have not answered in the current step.
 func (d *diskCheck) listMissing() (members []replicated.Peer, witnesses []string) {
-	for index := range d.state.Members {
-		if member := &d.state.Members[index]; member.Stage == replicated.StageAlive && member.Node != d.config.Node &&
-			!d.hasAnswered(member.Node) {
+	for member := range d.state.AllRecords() {
+		if member.Stage == replicated.StageAlive && member.Node != d.config.Node && !d.hasAnswered(member.Node) {
 			members = append(members, member.GetPeer())
 		}
 	}
@@ -202,7 +201,7 @@ func (d *diskCheck) newResumption() resumption {
 			continue
 		}
 		isRunning := member.Incarnation == message.Incarnation
-		if isRunning && member.Stage == replicated.StageAlive && message.WitnessReport.MemberVersion != 0 {
+		if isRunning && member.Stage == replicated.StageAlive && message.WitnessReport.MemberVersion != 0 && !member.IsWorker() {
 			survivorCount++
 		}
 		if !isRunning || !message.WitnessReport.HasLease {
@@ -233,8 +232,7 @@ func (d *diskCheck) describeWait() string {
 
 // applyResumption decides the deaths that the check before this coordinator's term has made necessary.
 func (c *coordinator) applyResumption() {
-	for index := range c.getState().Members {
-		member := &c.getState().Members[index]
+	for member := range c.getState().AllRecords() {
 		if member.Incarnation == c.acknowledgedPredecessor {
 			c.decideDeath(member, "an operator has confirmed its fence")
 			c.sessions[member.ID].isAcknowledged = true

@@ -5,8 +5,8 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
-// ListFenceMembers returns the live members if this node is the coordinator, which would
-// run their fence agents, and whether a dead member is still to be fenced.
+// ListFenceMembers returns the live servers if this node is the coordinator, which would
+// run their fence agents, and whether a dead server is still to be fenced.
 func (m *Machine) ListFenceMembers() (members []fence.Member, isFencePending bool) {
 	if m.coordinator == nil {
 		return nil, false

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -38,7 +39,7 @@ func (c *coordinator) handleJoin(message *Message) {
 	}
 	if isAdmitted {
 		if s := c.sessions[member.ID]; c.canResend(s) {
-			s.sentVersion = 0
+			s.sentVersion, s.awaitedVersion = 0, 0
 			c.sendUpdate(member, nil)
 		}
 		return
@@ -56,8 +57,11 @@ func (c *coordinator) handleJoin(message *Message) {
 		c.verifyAddress(member, join)
 		c.examinePredecessor(member, join)
 	}
-	c.joinTime = max(c.joinTime, c.startTime+c.timing.retry)
-	c.planSoon(c.joinTime)
+	if c.joinTime = max(c.joinTime, c.startTime+c.timing.retry); join.Role == view.RoleWorker {
+		c.planSoon(c.now)
+	} else {
+		c.planSoon(c.joinTime)
+	}
 	c.sendJoinReply(join)
 }
 
@@ -75,42 +79,58 @@ func (c *coordinator) sendJoinReply(join *pendingJoin) {
 
 // findJoinWaitCondition returns why node cannot be added to s now, or "".
 func (c *coordinator) findJoinWaitCondition(s *replicated.State, node uint32) string {
+	join := c.joins[node]
+	isWorker := join.Role == view.RoleWorker
 	switch member := s.FindNode(node); {
 	case member != nil && member.Stage == replicated.StageAlive:
 		return fmt.Sprintf("node number %d belongs to the live member at %s", node, member.Address)
 	case member != nil:
 		return fmt.Sprintf("the previous incarnation of node %d has not been fenced yet", node)
-	case c.demotionWaitCondition != "":
+	case c.demotionWaitCondition != "" && !isWorker:
 		return c.demotionWaitCondition
-	case len(s.Members) >= MaxMemberCount:
-		return fmt.Sprintf("the cluster has reached its limit of %d members", MaxMemberCount)
+	case s.CountMembers() >= MaxMemberCount || isWorker && s.CountMembers() >= MaxMemberCount-reservedServerCount:
+		return fmt.Sprintf("the cluster has reached its limit of %d members, of which %d are reserved for servers",
+			MaxMemberCount, reservedServerCount)
 	case c.isJobReported(node) || c.mayHaveUnreportedAgent(s, node):
 		return fmt.Sprintf("an earlier coordinator may still run a fence agent against node %d", node)
+	case isWorker:
+		return cmp.Or(c.workers.findWaitCondition(s, join), c.findCapWaitCondition(s, node), c.findRejoinWaitCondition(join),
+			c.findWitnessWaitCondition(node))
 	case node == c.config.Node && c.mayJoinWithOwnRemoval(s):
 		return cmp.Or(c.findCapWaitCondition(s, node), c.findWitnessWaitCondition(node))
 	case c.isRecovering && !s.IsSuspended():
 		return "the members are rebuilding the locks of a failed node"
 	}
-	return cmp.Or(c.findCapWaitCondition(s, node), c.findRejoinWaitCondition(c.joins[node]), c.findWitnessWaitCondition(node))
+	return cmp.Or(c.findCapWaitCondition(s, node), c.findRejoinWaitCondition(join), c.findWitnessWaitCondition(node))
 }
 
 // findCapWaitCondition names a node whose cap would not hold its links once node has joined s, or returns "".
+// A server has links to all members, and a worker only to the servers.
 func (c *coordinator) findCapWaitCondition(s *replicated.State, node uint32) string {
+	describeDeficit := func(node uint32, capBytes int64, memberCount int) string {
+		if minBytes := placement.ComputeMinCap(memberCount); capBytes < minBytes {
+			return fmt.Sprintf("a cluster of %d members needs a memory_cap of at least %v, and node %d has %v",
+				memberCount, bytesize.Size(minBytes), node, bytesize.Size(capBytes))
+		}
+		return ""
+	}
 	smallestNode, smallestBytes := node, c.joins[node].Join.CapBytes
+	if c.joins[node].Role == view.RoleWorker {
+		if deficit := describeDeficit(node, smallestBytes, len(s.Members)+1); deficit != "" {
+			return deficit
+		}
+		smallestBytes = math.MaxInt64
+	}
 	for index := range s.Members {
 		if member := &s.Members[index]; member.CapBytes < smallestBytes {
 			smallestNode, smallestBytes = member.Node, member.CapBytes
 		}
 	}
-	memberCount := len(s.Members)
+	memberCount := s.CountMembers()
 	if s.FindNode(node) == nil { // A successor takes over the links of its predecessor.
 		memberCount++
 	}
-	if minBytes := placement.ComputeMinCap(memberCount); smallestBytes < minBytes {
-		return fmt.Sprintf("a cluster of %d members needs a memory_cap of at least %v, and node %d has %v",
-			memberCount, bytesize.Size(minBytes), smallestNode, bytesize.Size(smallestBytes))
-	}
-	return ""
+	return describeDeficit(smallestNode, smallestBytes, memberCount)
 }
 
 // mayHaveUnreportedAgent reports whether a node that has not been heard in this
@@ -139,13 +159,25 @@ func (c *coordinator) isExpired(join *pendingJoin) bool {
 	return c.now-join.receiptTime > 2*newTiming(join.Join.FailureTimeout).renewal
 }
 
+// listJoiners returns the nodes that ask to join with the given role, in ascending order.
+func (c *coordinator) listJoiners(role view.Role) (nodes []uint32) {
+	for node, join := range c.joins {
+		if join.Role == role {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
 func (c *coordinator) planJoins(d *draft) {
 	maps.DeleteFunc(c.joins, func(_ uint32, join *pendingJoin) bool {
 		member := d.FindNode(join.From.Node)
 		isAdmitted := member != nil && member.Incarnation == join.Incarnation
 		return isAdmitted || c.isExpired(join)
 	})
-	if len(c.joins) == 0 {
+	nodes := c.listJoiners(view.RoleServer)
+	if len(nodes) == 0 {
 		return
 	}
 	if c.now >= c.joinTime && c.isAbsorbingAdmission() {
@@ -164,7 +196,7 @@ func (c *coordinator) planJoins(d *draft) {
 	}
 	d.Departures = slices.Concat(d.Departures, d.departed)
 	maxMemberCount := len(d.Members) + maxAdmissionCount
-	for _, node := range slices.Sorted(maps.Keys(c.joins)) {
+	for _, node := range nodes {
 		join := c.joins[node]
 		if len(d.Members) < maxMemberCount && d.FindDeparture(node, join.Incarnation) == nil &&
 			(!needsRecovery || node == c.config.Node) && c.findJoinWaitCondition(&d.State, node) == "" {
@@ -191,7 +223,8 @@ func (c *coordinator) mayJoinWithOwnRemoval(next *replicated.State) bool {
 	return isUsable && epoch+1 >= limit && replicated.FindFirst(current.Members, isOtherDeadMember) == nil
 }
 
-func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
+// noteServerAdmission raises the epoch of d for the server of join, and delays the next admission.
+func (c *coordinator) noteServerAdmission(d *draft, join *pendingJoin) {
 	if len(d.Members) == 0 || !c.hasSurvivor && c.member.id == 0 {
 		// The whole cluster was down, so the disks may be all that remembers earlier epochs.
 		wallTime := c.config.GetWallTime()
@@ -208,16 +241,22 @@ func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
 	c.hasSurvivor, c.admissionVersion, c.admissionTime = true, d.Version, c.now
 	c.joinTime = c.now + 2*c.timing.retry + time.Duration(len(d.Members))*joinDelayPerMember +
 		ScaleBoundedInterval(c.timing.renewal, c.EstimateClusterSize())
+}
 
+func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
+	if join.Role == view.RoleServer {
+		c.noteServerAdmission(d, join)
+	}
 	hasID := func(r *replicated.Record) bool { return r.ID == d.LastMemberID || r.Predecessor.ID == d.LastMemberID }
-	for d.LastMemberID++; d.LastMemberID == 0 || replicated.FindFirst(c.getState().Members, hasID) != nil; {
+	for d.LastMemberID++; d.LastMemberID == 0 || c.getState().FindRecord(hasID) != nil; {
 		d.LastMemberID++
 	}
-	index, _ := replicated.SearchMember(d.Members, d.LastMemberID)
-	d.Members = slices.Insert(d.Members, index, replicated.Record{
+	records := d.GetRecords(join.Role)
+	index, _ := replicated.SearchMember(*records, d.LastMemberID)
+	*records = slices.Insert(*records, index, replicated.Record{
 		Member: view.Member{
 			ID: d.LastMemberID, Node: join.From.Node, Name: join.Join.Name, Incarnation: join.Incarnation,
-			Address: join.From.Address, CapBytes: join.Join.CapBytes, Role: join.Join.Role, Rack: join.Join.Rack, Site: join.Join.Site,
+			Address: join.From.Address, CapBytes: join.Join.CapBytes, Role: join.Role, Rack: join.Join.Rack, Site: join.Join.Site,
 		},
 		FailureTimeout: join.Join.FailureTimeout, JoinVersion: d.Version, Fence: &join.Join.Fence,
 		IsReplaceable: join.Join.IsReplaceable, QuickRestartCount: c.countQuickRestarts(join.From.Node),

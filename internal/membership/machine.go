@@ -125,7 +125,7 @@ type Machine struct {
 	// Until peerServiceDeadline, another voter's report shows that the cluster was in steady service at this start.
 	peerServiceDeadline time.Duration
 
-	// addresses and voterRoutes hold the latest addresses heard for nodes and
+	// addresses and voterRoutes hold the latest addresses heard for servers and
 	// voter IDs. They supersede the stored ones, which a restart can outdate.
 	addresses   map[uint32]string
 	voterRoutes map[uint64]replicated.Peer
@@ -136,8 +136,9 @@ type Machine struct {
 	runningJobs map[uint64]uint32
 	// inheritedJobs has those of an earlier term that are not canceled. See inheritedjobs.go.
 	inheritedJobs map[uint64]bool
-	// fencedIncarnations is immutable. It lists the dead members whose agents have succeeded on this node.
+	// fencedIncarnations lists the dead members whose agents have succeeded on this node. Messages share its elements.
 	fencedIncarnations []uint64
+	unfenced           unfencedIndex
 }
 
 // NewMachine returns the machine of a node whose disk holds stored, which is
@@ -171,12 +172,15 @@ func NewMachine(config Config, stored *store.State, seed uint64, now time.Durati
 	}
 	m.member = member{
 		Machine: m, startTime: now, savedEpoch: stored.Epoch, voterHints: stored.Voters,
-		redirects: redirectQueue{deadlines: map[uint32]time.Duration{}},
+		redirects: redirectQueue{deadlines: map[uint64]time.Duration{}},
 	}
 	if stored.Provenance == store.ProvenanceCopied { // The copy may lack a death, or later clients.
 		m.member.handleSuccessionRefusal()
 	}
-	if stored.Log == nil { // The nodes of a large cluster start together, above all when it is new.
+	if m.isWorker() && stored.Log != nil && !m.hasRetired(stored.Log.VoterID) {
+		return nil, fmt.Errorf(`role is "worker", and node %d is a voter: start it as a server, and drain it first`, config.Node)
+	}
+	if stored.Log == nil && !m.isWorker() { // The nodes of a large cluster start together, above all when it is new.
 		spread := m.timing.renewal
 		if stored.Generation == 0 {
 			spread *= 4
@@ -196,6 +200,9 @@ func NewMachine(config Config, stored *store.State, seed uint64, now time.Durati
 func (m *Machine) SetTime(now time.Duration) {
 	if delay := now - m.runDeadline; delay > m.timing.maxLoopDelay && delay <= m.config.FailureTimeout/2 {
 		m.notePause(now, delay)
+	}
+	if now-m.runDeadline > m.timing.maxLoopDelay && m.coordinator != nil {
+		m.coordinator.workers.resumeTime = now
 	}
 	m.now, m.runDeadline = max(m.now, now), math.MaxInt64
 }
@@ -298,8 +305,10 @@ func (m *Machine) dispatch(message *Message) {
 		m.adoptGeneration(message.Generation, message.EpochOffset)
 	}
 	if message.From.Node != m.config.Node {
-		m.addresses[message.From.Node] = message.From.Address
-		if message.Join != nil {
+		if message.Role == view.RoleServer {
+			m.addresses[message.From.Node] = message.From.Address
+		}
+		if message.Role == view.RoleServer && message.Join != nil {
 			m.noteJoiner(message.From.Node)
 		}
 		if m.catchUp != nil {
@@ -395,13 +404,15 @@ func (m *Machine) adoptGeneration(generation, epochOffset uint32) {
 	m.disk.requestWrite()
 }
 
+func (m *Machine) isWorker() bool { return m.config.Role == view.RoleWorker }
+
 func (m *Machine) getPeer() replicated.Peer {
 	return replicated.Peer{Node: m.config.Node, Address: m.config.Address}
 }
 
 func (m *Machine) send(message *Message) {
 	message.ClusterID, message.EpochOffset, message.RestoredEpoch = m.clusterID, m.epochOffset, m.restoredEpoch
-	message.Generation, message.From, message.Incarnation = m.generation, m.getPeer(), m.config.Incarnation
+	message.Generation, message.From, message.Incarnation, message.Role = m.generation, m.getPeer(), m.config.Incarnation, m.config.Role
 	switch {
 	case message.To.Address == "" || message.To.Address == m.config.Address && message.RequiresDial:
 	case message.To.Address == m.config.Address:

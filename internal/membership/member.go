@@ -24,9 +24,11 @@ type member struct {
 	// state is the latest committed state that a coordinator has sent, or nil.
 	state *replicated.State
 	// id is zero until the node has joined.
-	id            view.MemberID
-	joinedTime    time.Duration
+	id         view.MemberID
+	joinedTime time.Duration
+	// view was derived from viewState.
 	view          *view.View
+	viewState     *replicated.State
 	leaseDeadline time.Duration
 	policyPaused  bool
 	// Until outageDeadline, machines may still return from an outage that has ended the quorum or this node's lease.
@@ -130,6 +132,9 @@ func (m *member) runTimers() {
 		m.sendTime = m.now + m.getRenewalInterval()
 		if m.id == 0 {
 			firstDelay := m.timing.retry + scaleInterval(m.timing.renewal, m.EstimateClusterSize())
+			if m.isWorker() {
+				firstDelay = m.timing.heartbeat / 2
+			}
 			m.sendTime = m.now + m.sendBackoff.takeDelay(firstDelay, m.timing.renewal)
 			m.sendToCoordinator(Message{Join: m.newJoinRequest(), NeedsAddressCheck: m.needsAddressCheck()})
 		} else if stallDuration := m.config.GetStallDuration(); stallDuration < m.config.FailureTimeout {
@@ -193,11 +198,13 @@ func (m *member) handleMessage(message *Message) {
 	case m.hasEnded:
 	case message.Redirect != nil:
 		m.handleRedirect(message.Redirect)
-		if m.hasCoordinator() && m.EstimateClusterSize() > smallClusterSize { // The sender holds a slot for this node.
+		if m.hasCoordinator() && (m.isWorker() || m.EstimateClusterSize() > smallClusterSize) { // The sender holds a slot for this node.
 			m.reply(message, &Message{Arrival: &struct{}{}})
+		} else if m.isWorker() && message.Redirect.Coordinator.Address != "" && !slices.Contains(m.search.redirectors, message.From.Address) {
+			m.search.redirectors = append(m.search.redirectors, message.From.Address)
 		}
 	case message.Arrival != nil:
-		delete(m.redirects.deadlines, message.From.Node)
+		delete(m.redirects.deadlines, message.Incarnation)
 	case message.JoinReply != nil:
 		m.noteContact(message.From, message.JoinReply.Term)
 		if m.id == 0 { // else the reply is late
@@ -247,8 +254,8 @@ func (m *member) noteContact(from replicated.Peer, term uint64) {
 	if !m.hasContact {
 		m.firstContactTime = m.now
 	}
-	if m.search.address != "" {
-		m.send(&Message{To: replicated.Peer{Address: m.search.address}, Arrival: &struct{}{}})
+	for _, address := range append(m.search.redirectors, m.search.address) { // An empty address gets no message.
+		m.send(&Message{To: replicated.Peer{Address: address}, Arrival: &struct{}{}})
 	}
 	m.hasContact, m.contactTime, m.search = true, m.now, search{}
 }
@@ -275,7 +282,9 @@ func (m *member) handleUpdate(u *update, isAddressed bool) {
 		next = applied
 	}
 	if next != m.state {
-		m.raiseWitnessRecord(store.WitnessRecord{Position: store.Position{Term: u.Term, Version: next.Version}})
+		if !m.isWorker() || len(next.Voters) == 1 { // An only voter asks every member for its position.
+			m.raiseWitnessRecord(store.WitnessRecord{Position: store.Position{Term: u.Term, Version: next.Version}})
+		}
 		m.adoptState(next)
 	}
 	if u.Grant != nil && isAddressed && m.id != 0 && !m.hasEnded && m.mayAcceptLease() {
@@ -335,6 +344,7 @@ func (m *member) adoptState(next *replicated.State) {
 	switch {
 	case self != nil && self.Stage != replicated.StageAlive:
 		m.endIncarnation(self.Cause)
+	case self != nil && m.id == 0 && len(next.Members) == 0: // A worker's first view needs a server.
 	case self != nil:
 		m.publishState(self.ID)
 	case departed != nil:
@@ -369,14 +379,15 @@ func (m *member) publishState(id view.MemberID) {
 	if m.policyPaused != m.state.PolicyPaused {
 		m.policyPaused, m.output.PolicyPaused = m.state.PolicyPaused, new(m.state.PolicyPaused)
 	}
-	if m.view != nil && m.view.Epoch == m.state.Epoch {
-		return
-	}
-	previous := m.view
-	m.view = m.state.NewView()
-	m.output.View = m.view
-	if previous != nil {
-		m.output.Events = append(m.output.Events, m.state.ListEvents(previous)...)
+	previous, previousState := m.view, m.viewState
+	switch m.viewState = m.state; {
+	case previous == nil:
+		m.view = m.state.NewView()
+		m.output.View = m.view
+	case m.state.Epoch != previousState.Epoch || m.state.WorkerVersion != previousState.WorkerVersion:
+		m.view = m.state.AdvanceView(previous, previousState)
+		m.output.View = m.view
+		m.output.Events = append(m.output.Events, m.state.ListEvents(previousState.Version+1)...)
 		if previous.FindMember(id).IsDemoted() != m.isDemoted() {
 			m.logDemotion()
 			m.sendNow() // It asks for its promotion, or for a service lease.

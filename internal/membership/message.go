@@ -24,6 +24,7 @@ type Message struct {
 	EpochOffset uint32          `json:"epoch_offset,omitempty"`
 	From        replicated.Peer `json:"from"`
 	Incarnation uint64          `json:"incarnation"`
+	Role        view.Role       `json:"role,omitempty"`
 	// RestoredEpoch is the sender's store.State.RestoredEpoch.
 	RestoredEpoch uint32 `json:"restored_epoch,omitempty"`
 	// To.Address routes the message. A nonzero To.Node or ToIncarnation must match the receiver.
@@ -142,7 +143,6 @@ type probe struct {
 
 type joinRequest struct {
 	Name           string        `json:"name"`
-	Role           view.Role     `json:"role,omitempty"`
 	Rack           string        `json:"rack,omitempty"`
 	Site           string        `json:"site,omitempty"`
 	CapBytes       int64         `json:"cap_bytes"`
@@ -215,7 +215,7 @@ type renewal struct {
 	HasFalseFence bool `json:"false_fence,omitempty"`
 	// IsEstablished says that the member has run for a heartbeat interval since it joined.
 	IsEstablished bool `json:"established,omitempty"`
-	// FencingNodes lists the nodes against which the member still runs a program.
+	// FencingNodes lists the nodes against which the member still runs a program, in ascending order.
 	FencingNodes []uint32 `json:"fencing_nodes,omitempty"`
 	// FencedIncarnations lists the dead members whose agents have succeeded on the sender.
 	FencedIncarnations []uint64 `json:"fenced_incarnations,omitempty"`

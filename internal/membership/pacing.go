@@ -26,12 +26,14 @@ func ScaleBoundedInterval(interval time.Duration, clusterSize int) time.Duration
 	return scaleInterval(interval, min(clusterSize, referenceClusterSize))
 }
 
-// EstimateClusterSize takes node numbers as hints: this node's own until it has
+// EstimateClusterSize takes servers' node numbers as hints: this node's own until it has
 // seen a state, and those of recent joiners, since a forming cluster has few members.
 func (m *Machine) EstimateClusterSize() int {
 	size := int(min(m.config.Node, referenceClusterSize))
 	if m.member.state != nil {
-		size = len(m.member.state.Members)
+		size = m.member.state.CountMembers()
+	} else if m.isWorker() {
+		size = 0
 	}
 	if m.now < m.joinerDeadline {
 		size = max(size, m.maxJoinerNode)
@@ -56,21 +58,22 @@ func (l *rateLimiter) reserveTime(now, interval time.Duration, burstCount int) t
 	return max(now, l.nextTime)
 }
 
-// paceChange delays the next plan, because every member receives and stores every change.
+// paceChange delays the next plan after a change of the servers, each of which receives and stores it.
 func (c *coordinator) paceChange() {
 	interval := scaleInterval(c.timing.renewal, len(c.getState().Members))
 	c.minPlanTime = max(c.minPlanTime, c.changeLimiter.reserveTime(c.now, interval, changeBurstCount))
 }
 
-// isAbsorbingAdmission reports whether a tenth of the members is still busy with the last admission.
+// isAbsorbingAdmission reports whether a tenth of the servers is still busy with the last admission.
 func (c *coordinator) isAbsorbingAdmission() bool {
 	age := c.now - c.admissionTime
-	if len(c.sessions) <= smallClusterSize || c.admissionVersion == 0 || age > 2*c.config.FailureTimeout {
+	servers := c.getState().Members
+	if len(servers) <= smallClusterSize || c.admissionVersion == 0 || age > 2*c.config.FailureTimeout {
 		return false
 	}
 	busyCount := 0
-	for _, s := range c.sessions {
-		switch {
+	for index := range servers {
+		switch s := c.sessions[servers[index].ID]; {
 		case s.deathCause != "" || s.renewal == nil && s.createTime == c.startTime:
 		case s.renewal == nil || s.renewal.Version < c.admissionVersion && age > c.timing.renewal+c.timing.heartbeat:
 			busyCount++
@@ -78,7 +81,7 @@ func (c *coordinator) isAbsorbingAdmission() bool {
 			busyCount++
 		}
 	}
-	return busyCount > len(c.sessions)/10
+	return busyCount > len(servers)/10
 }
 
 // canResend reports whether state that s has not confirmed may be sent again.

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
@@ -9,6 +10,7 @@ import (
 
 // draft is the state that the coordinator's next change will produce. One
 // change is proposed at a time, so everything that became due meanwhile shares it.
+// Workers is that of the current state, and immutable, until workerPlanner.planChange copies it.
 type draft struct {
 	replicated.State
 	// departed lists the members that the draft removes.
@@ -21,22 +23,38 @@ type draft struct {
 
 func (d *draft) removeMember(member replicated.Record) {
 	d.removePredecessor(&member)
-	d.Members = replicated.DeleteMember(d.Members, member.ID)
+	records := d.GetRecords(member.Role)
+	*records = replicated.DeleteMember(*records, member.ID)
 	d.departed = append(d.departed, replicated.Departure{
-		ID: member.ID, Node: member.Node, Incarnation: member.Incarnation, Name: member.Name,
-		JoinEpoch: member.JoinEpoch,
-		Cause:     member.Cause, AgentTimeout: member.AgentTimeout, History: member.History,
+		ID: member.ID, Node: member.Node, Incarnation: member.Incarnation, Name: member.Name, Role: member.Role,
+		JoinEpoch: member.JoinEpoch, JoinVersion: member.JoinVersion, Version: d.Version,
+		Cause: member.Cause, AgentTimeout: member.AgentTimeout, History: member.History,
 	})
 }
 
 // getNextEpoch returns the epoch that the draft gets if it changes the view. An admission can raise it.
 func (d *draft) getNextEpoch() uint32 { return max(d.Epoch+1, d.minEpoch) }
 
-// changesMembers reports whether the members of the draft's view differ from those of current.
+// changesMembers reports whether the servers of the draft's view differ from those of current.
 func (d *draft) changesMembers(current *replicated.State) bool {
-	return !slices.EqualFunc(d.Members, current.Members, func(a, b replicated.Record) bool {
-		return a.Member == b.Member && a.Predecessor == b.Predecessor
-	})
+	return !haveSameView(d.Members, current.Members)
+}
+
+func haveSameView(first, second []replicated.Record) bool {
+	return slices.EqualFunc(first, second, func(a, b replicated.Record) bool { return a.HasSameView(&b) })
+}
+
+// listModifiedRecords returns the records of next that previous lacks or has in another form. Both are sorted by ID.
+func listModifiedRecords(previous, next []replicated.Record) (modified []replicated.Record) {
+	for index := range next {
+		for len(previous) > 0 && previous[0].ID < next[index].ID {
+			previous = previous[1:]
+		}
+		if len(previous) == 0 || previous[0] != next[index] {
+			modified = append(modified, next[index])
+		}
+	}
+	return modified
 }
 
 func (c *coordinator) proposeNextChange() {
@@ -45,7 +63,7 @@ func (c *coordinator) proposeNextChange() {
 	d.Version++
 	d.Members, d.Voters, d.PolicyPaused = slices.Clone(current.Members), slices.Clone(current.Voters), c.policyPaused
 
-	c.planDisabledFences(d)
+	c.planDisabledFences(d.Members)
 	mayChangeView := !c.mustAwaitEpoch()
 	if !mayChangeView {
 		c.deferPredecessorTimeouts()
@@ -56,10 +74,10 @@ func (c *coordinator) proposeNextChange() {
 	c.updateRecovery()
 	c.demotionWaitCondition = c.findDemotionWaitCondition()
 	if mayChangeView {
-		c.planRemovals(d)
+		c.planRemovals(d, current.Members)
 		c.planDrains(d)
-		c.planCaps(d)
-		c.planSuccessions(d)
+		c.planCaps(d.Members)
+		c.planSuccessions(d, view.RoleServer)
 		c.planJoins(d)
 		c.planPromotions(d)
 		c.planStability(d)
@@ -71,42 +89,48 @@ func (c *coordinator) proposeNextChange() {
 	c.planShutdown(d)
 	c.planVoters(d)
 
-	next := &replicated.Change{Departures: d.departed}
+	next := &replicated.Change{Members: listModifiedRecords(current.Members, d.Members)}
 	changesView := d.changesMembers(current) || c.needsEpoch && mayChangeView
-	for _, member := range d.Members {
-		if old := current.FindMember(member.ID); old == nil || *old != member {
-			next.Members = append(next.Members, member)
-		}
-	}
 	if changesView {
 		if d.Epoch = d.getNextEpoch(); d.Epoch > view.MaxEpoch {
 			c.logger.Error("cannot change the view: the epochs are exhausted", "epoch", current.Epoch)
 			return
 		}
-		next.Moves = d.listShardMoves()
-		recordEpoch(next, d.Version, d.Epoch)
-	} else if len(next.Members) == 0 && d.PolicyPaused == current.PolicyPaused && d.RestartVersion == current.RestartVersion &&
-		slices.Equal(d.Voters, current.Voters) && slices.Equal(d.PreviousVoters, current.PreviousVoters) {
+		next.Moves, c.needsEpoch = d.listShardMoves(), false
+	}
+	changesServers := changesView || len(next.Members) > 0 || d.PolicyPaused != current.PolicyPaused ||
+		d.RestartVersion != current.RestartVersion || !slices.Equal(d.Voters, current.Voters) ||
+		!slices.Equal(d.PreviousVoters, current.PreviousVoters)
+	next.Members = append(next.Members, c.workers.planChange(d)...)
+	next.Departures, d.ExpiredVersion = d.departed, c.findExpiredVersion()
+	if !changesServers && len(next.Members)+len(next.Departures) == 0 && d.ExpiredVersion == current.ExpiredVersion {
 		return
 	}
-	next.Header = d.Header
-	c.isProposing, c.needsEpoch = true, c.needsEpoch && !changesView
-	c.paceChange()
+	slices.SortFunc(next.Members, func(a, b replicated.Record) int { return cmp.Compare(a.ID, b.ID) })
+	next.Header, c.isProposing = d.Header, true
+	recordEpoch(next)
+	if changesServers {
+		c.paceChange()
+	}
 	c.replica.proposeChange(next)
 }
 
-// recordEpoch marks the joins and departures of the change to version with the epoch of its view.
-func recordEpoch(c *replicated.Change, version uint64, epoch uint32) {
+// recordEpoch marks the joins and departures of c with its epoch, and demotes the predecessors that it creates.
+func recordEpoch(c *replicated.Change) {
 	for index := range c.Members {
-		if member := &c.Members[index]; member.JoinVersion == version {
-			member.JoinEpoch = epoch
-			if member.HasPredecessor() && !member.Predecessor.IsDemoted() {
-				member.Predecessor.DemotedEpoch = epoch
-			}
+		member, demotedEpoch := &c.Members[index], c.Epoch
+		if member.JoinVersion != c.Version {
+			continue
+		}
+		if member.JoinEpoch = c.Epoch; member.IsWorker() {
+			demotedEpoch = c.WorkerVersion
+		}
+		if member.HasPredecessor() && !member.Predecessor.IsDemoted() {
+			member.Predecessor.DemotedEpoch = demotedEpoch
 		}
 	}
 	for index := range c.Departures {
-		c.Departures[index].Epoch = epoch
+		c.Departures[index].Epoch = c.Epoch
 	}
 }
 
@@ -122,10 +146,10 @@ func (d *draft) listShardMoves() [][2]uint16 {
 
 // planCaps follows the members that have changed their memory caps. It does
 // not wait for a recovery, which may need the memory or must not count on it.
-func (c *coordinator) planCaps(d *draft) {
-	for index := range d.Members {
-		if s := c.sessions[d.Members[index].ID]; s.deathCause == "" && s.renewal != nil && s.renewal.CapBytes > 0 {
-			d.Members[index].CapBytes = s.renewal.CapBytes
+func (c *coordinator) planCaps(records []replicated.Record) {
+	for index := range records {
+		if s := c.sessions[records[index].ID]; s.deathCause == "" && s.renewal != nil && s.renewal.CapBytes > 0 {
+			records[index].CapBytes = s.renewal.CapBytes
 		}
 	}
 }

@@ -25,11 +25,12 @@ func (c *coordinator) newUpdate(version uint64) *update {
 		if changeCount == 0 {
 			delta.update = update{State: new(*current)}
 			delta.update.State.Members = replicated.RemoveSecrets(current.Members)
+			delta.update.State.Workers = replicated.RemoveSecrets(current.Workers)
 		}
 		c.deltas[changeCount] = delta
 	}
 	u := &update{Term: c.term, State: delta.update.State, Changes: delta.update.Changes}
-	if len(current.Members) > smallClusterSize {
+	if current.CountMembers() > smallClusterSize {
 		u.shared = delta
 	}
 	return u
@@ -42,13 +43,46 @@ func (c *coordinator) sendUpdate(member *replicated.Record, lease *grant) {
 	s := c.sessions[member.ID]
 	u := c.newUpdate(s.sentVersion)
 	if s.sentVersion != c.getState().Version {
-		s.sentVersion, s.stateSendTime = c.getState().Version, c.now
+		if s.sentVersion = c.getState().Version; s.awaitedVersion == 0 {
+			s.awaitedVersion, s.stateSendTime = s.sentVersion, c.now
+		}
 	}
 	u.Grant = lease
 	c.send(&Message{To: member.GetPeer(), ToIncarnation: member.Incarnation, Update: u})
 }
 
-// publishChange sends the change that led from previous to the current state to all members.
+// noteConfirmedVersion records that the member of s has version, and has the later ones sent again if they are overdue.
+// The timeout runs from the oldest unconfirmed update, since a stream of changes would otherwise restart it for ever.
+func (c *coordinator) noteConfirmedVersion(s *session, version uint64) {
+	switch {
+	case version >= s.sentVersion || c.canResend(s):
+		s.sentVersion, s.awaitedVersion = version, 0
+	case version >= s.awaitedVersion:
+		s.awaitedVersion, s.stateSendTime = s.sentVersion, c.now
+	}
+}
+
+// listReceivers returns the members that get the change applied at once. If it concerns only workers, those are the
+// servers and these workers. The others get it with their next lease.
+func (c *coordinator) listReceivers(previous *replicated.State, applied *replicated.Change) (receivers []*replicated.Record) {
+	current, workers := c.getState(), applied.Members
+	if applied.Epoch != previous.Epoch || !slices.Equal(applied.Voters, previous.Voters) || previous.IsQuorumStopped() {
+		workers = current.Workers
+	}
+	for index := range current.Members {
+		receivers = append(receivers, &current.Members[index])
+	}
+	for index := range workers {
+		// A silent worker asks when it returns. A message to it would cost a dial.
+		worker := &workers[index]
+		if worker.IsWorker() && (!worker.IsDemoted() || c.sessions[worker.ID].isRenewing(c.now, worker.FailureTimeout)) {
+			receivers = append(receivers, worker)
+		}
+	}
+	return receivers
+}
+
+// publishChange sends the change that led from previous to the current state.
 func (c *coordinator) publishChange(previous *replicated.State, applied *replicated.Change) {
 	c.isProposing = false
 	clear(c.deltas)
@@ -69,16 +103,17 @@ func (c *coordinator) publishChange(previous *replicated.State, applied *replica
 			c.sendUpdate(member, nil)
 			c.addPendingExit(member)
 		}
-		if c.isFromBeforeRestart(previous.FindMember(departed.ID)) { // Its locks ended with the cluster.
+		if member := previous.FindMember(departed.ID); !member.IsWorker() && c.isFromBeforeRestart(member) { // Its locks ended with the cluster.
 			c.recoveredEpoch = applied.Epoch
 		}
 		delete(c.sessions, departed.ID)
+		delete(c.jobReporters, departed.ID)
 		c.detector.RemoveMember(departed.ID)
 	}
 	c.createSessions(applied.Members, 0)
 	c.endPredecessorSessions(applied.Members)
-	for index := range c.getState().Members {
-		c.sendUpdate(&c.getState().Members[index], nil)
+	for _, member := range c.listReceivers(previous, applied) {
+		c.sendUpdate(member, nil)
 	}
 	for _, departed := range applied.Departures {
 		if join := c.joins[departed.Node]; join != nil {
@@ -95,6 +130,9 @@ func (c *coordinator) logChange(previous *replicated.State, applied *replicated.
 			c.logger.Warn("declared a member dead", "dead_node", member.Node, "cause", member.Cause)
 		}
 	}
+	if demotedCount := countDemotedWorkers(previous, applied); demotedCount > 0 {
+		c.logger.Warn("demoted silent workers; they keep their locks", "count", demotedCount, "worker_version", applied.WorkerVersion)
+	}
 	for _, departed := range applied.Departures {
 		c.logger.Info("removed a member", "removed_node", departed.Node, "fenced", departed.Cause != "", "epoch",
 			applied.Epoch)
@@ -102,4 +140,13 @@ func (c *coordinator) logChange(previous *replicated.State, applied *replicated.
 	if len(applied.Voters) != len(previous.Voters) {
 		c.logger.Info("changed the voters", "voters", listVoterNodes(applied.Voters))
 	}
+}
+
+func countDemotedWorkers(previous *replicated.State, applied *replicated.Change) (count int) {
+	for index := range applied.Members {
+		if worker := &applied.Members[index]; worker.IsWorker() && worker.DemotedEpoch > previous.WorkerVersion {
+			count++
+		}
+	}
+	return count
 }

@@ -63,7 +63,7 @@ func (c *coordinator) handOverOwnFence() {
 }
 
 // mayLoseAgentResult reports whether the end of this term would lose the result of a program that has run, is running,
-// or is about to make its first attempt.
+// or is about to make its first attempt. Only servers count, since some worker is always being fenced.
 func (c *coordinator) mayLoseAgentResult() bool {
 	isPending := func(member *replicated.Record) bool {
 		s := c.sessions[member.ID]
@@ -71,5 +71,9 @@ func (c *coordinator) mayLoseAgentResult() bool {
 			c.joins[member.Node] != nil && c.findNeededSuccessor(member) == 0
 		return member.Stage == replicated.StageDead && (!s.needsAgent() || isDue)
 	}
-	return len(c.runningJobs) > 0 || replicated.FindFirst(c.getState().Members, isPending) != nil
+	isRunning := func(member *replicated.Record) bool {
+		_, isRunning := c.runningJobs[member.Incarnation]
+		return isRunning
+	}
+	return replicated.FindFirst(c.getState().Members, isRunning) != nil || replicated.FindFirst(c.getState().Members, isPending) != nil
 }

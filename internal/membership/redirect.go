@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
@@ -15,21 +16,21 @@ const maxRedirectedCount = 16
 type redirectQueue struct {
 	// waiting has one request of each node, oldest first.
 	waiting []*Message
-	// deadlines has the time at which each redirected joiner stops counting, if it does not report its arrival.
-	deadlines map[uint32]time.Duration
+	// deadlines has, by incarnation, the time at which each redirected joiner stops counting, if it does not report its arrival.
+	deadlines map[uint64]time.Duration
 }
 
 // sendRedirect answers a request that only a coordinator of this generation can handle.
 func (m *member) sendRedirect(request *Message) {
-	answer, q, node := m.newRedirect(request), &m.redirects, request.From.Node
-	_, isRedirected := q.deadlines[node]
-	isPaced := request.Join != nil && node > smallClusterSize ||
+	answer, q := m.newRedirect(request), &m.redirects
+	_, isRedirected := q.deadlines[request.Incarnation]
+	isPaced := request.Join != nil && (request.From.Node > smallClusterSize || request.Role == view.RoleWorker) ||
 		request.Renewal != nil && m.EstimateClusterSize() > maxAnnouncementCount
 	if !isPaced || answer.Coordinator.Address == "" || isRedirected || m.hasEnded {
 		m.reply(request, &Message{Redirect: answer})
 		return
 	}
-	if index := slices.IndexFunc(q.waiting, func(other *Message) bool { return other.From.Node == node }); index >= 0 {
+	if index := slices.IndexFunc(q.waiting, func(other *Message) bool { return other.From == request.From }); index >= 0 {
 		q.waiting[index] = request
 	} else if len(q.waiting) < MaxMemberCount {
 		q.waiting = append(q.waiting, request)
@@ -41,10 +42,10 @@ func (m *member) sendRedirect(request *Message) {
 
 func (m *member) releaseRedirects() {
 	q := &m.redirects
-	maps.DeleteFunc(q.deadlines, func(_ uint32, deadline time.Duration) bool { return m.now >= deadline })
+	maps.DeleteFunc(q.deadlines, func(_ uint64, deadline time.Duration) bool { return m.now >= deadline })
 	for len(q.waiting) > 0 && len(q.deadlines) < maxRedirectedCount {
 		request := q.waiting[0]
-		q.waiting, q.deadlines[request.From.Node] = slices.Delete(q.waiting, 0, 1), m.now+m.timing.renewal
+		q.waiting, q.deadlines[request.Incarnation] = slices.Delete(q.waiting, 0, 1), m.now+m.timing.renewal
 		m.reply(request, &Message{Redirect: m.newRedirect(request)})
 	}
 	if len(q.waiting) > 0 {

@@ -45,7 +45,7 @@ func (m *Machine) FinishJob(job FenceJob, err error) {
 	delete(m.runningJobs, job.Target.Incarnation)
 	delete(m.inheritedJobs, job.Target.Incarnation)
 	if err == nil && !job.IsPostFence {
-		m.fencedIncarnations = append(slices.Clip(m.fencedIncarnations), job.Target.Incarnation)
+		m.fencedIncarnations = append(m.fencedIncarnations, job.Target.Incarnation)
 	}
 	if job.Target.Incarnation == m.lostPostFence.incarnation {
 		m.finishLostPostFence(err)
@@ -93,7 +93,7 @@ func (c *coordinator) planEndOfRestart(d *draft) {
 	isSurvivor := func(member *replicated.Record) bool {
 		return member.JoinVersion < d.RestartVersion && c.sessions[member.ID].renewal != nil
 	}
-	if replicated.FindFirst(d.Members, isSurvivor) != nil {
+	if d.RestartVersion != 0 && d.FindRecord(isSurvivor) != nil {
 		d.RestartVersion = 0
 	}
 }
@@ -130,22 +130,22 @@ func (c *coordinator) isFenced(member *replicated.Record) bool {
 
 // isJobReported reports whether a member says that it still runs a program against node.
 func (c *coordinator) isJobReported(node uint32) bool {
-	for id, s := range c.sessions {
-		if id != c.member.id && s.renewal != nil && slices.Contains(s.renewal.FencingNodes, node) &&
-			s.deathCause == "" {
+	for id, s := range c.jobReporters {
+		if _, isListed := slices.BinarySearch(s.renewal.FencingNodes, node); isListed && s.deathCause == "" && id != c.member.id {
 			return true
 		}
 	}
 	return false
 }
 
-// planRemovals advances each dead member as far as it can go: dead, fenced, removed.
-func (c *coordinator) planRemovals(d *draft) {
-	for _, member := range c.getState().Members {
-		s := c.sessions[member.ID]
-		if _, isRunning := c.runningJobs[member.Incarnation]; s.deathCause == "" || isRunning {
+// planRemovals advances each dead member among records as far as it can go: dead, fenced, removed.
+func (c *coordinator) planRemovals(d *draft, records []replicated.Record) {
+	for index := range records {
+		s := c.sessions[records[index].ID]
+		if _, isRunning := c.runningJobs[records[index].Incarnation]; s.deathCause == "" || isRunning {
 			continue
 		}
+		member := records[index]
 		if member.IsIdle {
 			d.removeMember(member)
 			continue
@@ -177,8 +177,7 @@ func (c *coordinator) planRemovals(d *draft) {
 
 // startJobs runs the next step of each removal whose previous step is committed.
 func (c *coordinator) startJobs() {
-	for index := range c.getState().Members {
-		member := &c.getState().Members[index]
+	for member := range c.getState().AllRecords() {
 		if _, isRunning := c.runningJobs[member.Incarnation]; member.Stage == replicated.StageAlive || isRunning {
 			continue
 		}

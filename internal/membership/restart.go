@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
 // RenewLease sends a renewal at once. The time that the node has for a restart counts from its last one.
@@ -29,9 +30,9 @@ func (m *Machine) DisableFence() {
 
 const failingAgent = "false"
 
-func (c *coordinator) planDisabledFences(d *draft) {
-	for index := range d.Members {
-		member := &d.Members[index]
+func (c *coordinator) planDisabledFences(records []replicated.Record) {
+	for index := range records {
+		member := &records[index]
 		if r := c.sessions[member.ID].renewal; r != nil && r.HasFalseFence && !isFenceDisabled(member.Fence) {
 			disabled := *member.Fence
 			disabled.Devices = []fence.Device{{Name: "disabled", Agent: failingAgent}}
@@ -57,8 +58,8 @@ func (m *Machine) IsReplaceable() bool {
 func (m *Machine) GetMaxFailureTimeout() time.Duration {
 	timeout := m.config.FailureTimeout
 	if known := m.member.state; known != nil {
-		for index := range known.Members {
-			timeout = max(timeout, known.Members[index].FailureTimeout, known.Members[index].Predecessor.FailureTimeout)
+		for member := range known.AllRecords() {
+			timeout = max(timeout, member.FailureTimeout, member.Predecessor.FailureTimeout)
 		}
 	}
 	return timeout

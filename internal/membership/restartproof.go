@@ -112,8 +112,8 @@ func (c *coordinator) handleAddressProof(message *Message) {
 
 // noteRefusedAddress records that no daemon listens at address.
 func (c *coordinator) noteRefusedAddress(address string) {
-	for index := range c.getState().Members {
-		if member := &c.getState().Members[index]; member.Address == address {
+	for member := range c.getState().AllRecords() {
+		if member.Address == address {
 			c.sessions[member.ID].isRefused = true
 		}
 	}
@@ -125,8 +125,7 @@ func (c *coordinator) examinePredecessors() {
 	if len(c.joins) == 0 {
 		return
 	}
-	for index := range c.getState().Members {
-		member := &c.getState().Members[index]
+	for member := range c.getState().AllRecords() {
 		if join := c.joins[member.Node]; join != nil && join.Incarnation != member.Incarnation && !c.isExpired(join) {
 			c.examinePredecessor(member, join)
 		}

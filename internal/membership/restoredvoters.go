@@ -53,7 +53,7 @@ func (c *catchUp) awaitOriginalDisks() (isWaiting bool) {
 		return v.Node != c.config.Node && !hasAnswered
 	}
 	if !c.hasSeveralCopies() || !slices.ContainsFunc(c.listVoters(), isSilent) ||
-		replicated.FindFirst(c.best.State.Members, mayHaveLostRemoval) == nil {
+		c.best.State.FindRecord(mayHaveLostRemoval) == nil {
 		return false
 	}
 	c.originalDeadline = cmp.Or(c.originalDeadline, c.now+2*c.config.FailureTimeout)
@@ -75,8 +75,7 @@ func (m *Machine) raiseRestoredEpoch(epoch uint32) {
 // repeatLostRemovals ends the members whose locks a change that the copied disks lack may have released.
 // An agent would have stopped such a member, but the expiry of its lease leaves no trace.
 func (c *coordinator) repeatLostRemovals() {
-	for index := range c.getState().Members {
-		member := &c.getState().Members[index]
+	for member := range c.getState().AllRecords() {
 		if c.restoredEpoch != 0 && member.JoinEpoch <= c.restoredEpoch && mayHaveLostRemoval(member) {
 			c.decideDeath(member, "several voters have started on copied disks, which may lack its removal")
 		}

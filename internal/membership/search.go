@@ -19,6 +19,9 @@ type search struct {
 	pauseTime time.Duration
 	index     int
 	backoff   backoff
+	// A worker asks targetCount nodes from index on. redirectors has those that have named the coordinator.
+	targetCount int
+	redirectors []string
 }
 
 // sendToCoordinator also sends message to nodes that may know a newer
@@ -44,6 +47,9 @@ func (m *member) sendToCoordinator(message Message) {
 
 func (m *member) selectSearchTargets() []replicated.Peer {
 	targets, clusterSize, s := m.listSearchTargets(), m.EstimateClusterSize(), &m.search
+	if m.isWorker() && len(targets) > 0 {
+		return m.selectWorkerSearchTargets(targets)
+	}
 	if clusterSize <= smallClusterSize || len(targets) == 0 || m.replica != nil || m.catchUp != nil ||
 		m.id == 0 && m.config.Node <= smallClusterSize {
 		return targets
@@ -69,6 +75,25 @@ func (m *member) selectSearchTargets() []replicated.Peer {
 		return nil
 	}
 	return []replicated.Peer{{Address: s.address}}
+}
+
+// selectWorkerSearchTargets starts with a random one of targets, and doubles their number with each unanswered request.
+// So a burst of workers spreads over the seeds, and retired seeds delay a worker only by the logarithm of their number.
+func (m *member) selectWorkerSearchTargets(targets []replicated.Peer) []replicated.Peer {
+	s := &m.search
+	if s.targetCount == 0 {
+		s.index, s.targetCount = m.random.IntN(len(targets)), 1
+		if m.id != 0 { // A new coordinator calls it.
+			s.nextTime = m.now + ScaleBoundedInterval(m.timing.election, m.EstimateClusterSize())
+		}
+	} else if m.now >= s.nextTime {
+		s.targetCount = min(2*s.targetCount, len(targets))
+	}
+	if m.now < s.nextTime && m.id != 0 {
+		return nil
+	}
+	start := s.index % len(targets)
+	return slices.Concat(targets[start:], targets[:start])[:min(s.targetCount, len(targets))]
 }
 
 // skipSearchTarget moves on from an address that cannot help.
@@ -125,6 +150,9 @@ func (m *member) handleRedirect(answer *redirect) {
 		m.target = answer.Coordinator // Terms start again if the only voter loses its latest state.
 	}
 	isNamed := answer.Coordinator.Address != "" && answer.Term >= m.targetTerm
+	if m.isWorker() && m.id == 0 && (answer.IsQueued || isNamed) {
+		m.search.nextTime = m.now + m.config.FailureTimeout/2
+	}
 	if m.search.address != "" && (answer.IsQueued || isNamed) { // Another node would give the same answer.
 		m.search.nextTime = max(m.search.nextTime, m.now+m.config.FailureTimeout)
 		if isNamed {

@@ -72,7 +72,7 @@ func (c *coordinator) handleServiceRequest(member *replicated.Record, request se
 	if request.IsImpaired {
 		return
 	}
-	s.serviceTime, s.answeredDemotionEpoch = c.now, request.DemotedEpoch
+	s.serviceTime, s.answeredDemotionEpoch, s.isReported = c.now, request.DemotedEpoch, false
 	c.endSilenceCheck(member.ID)
 	if member.IsDemoted() {
 		c.planSoon(c.now)

@@ -48,7 +48,7 @@ type pendingExit struct {
 }
 
 func (m *Machine) addPendingExit(member *replicated.Record) {
-	if m.removePendingExits(""); member.Node != m.config.Node {
+	if m.removePendingExits(""); member.Node != m.config.Node && (!member.IsWorker() || m.coordinator.getState().IsQuorumStopped()) {
 		added := pendingExit{target: newProbeTarget(member), deadline: m.now + m.timing.quorum}
 		m.shutdown.pendingExits = append(m.shutdown.pendingExits, added)
 	}
@@ -153,8 +153,8 @@ func (m *Machine) isNeededAsVoter(latest *replicated.State) bool {
 	mayHoldLocks := func(member *replicated.Record) bool {
 		return member.Stage == replicated.StageAlive && !member.IsIdle
 	}
-	timeout := m.timing.renewal + scaleInterval(m.config.FailureTimeout, len(latest.Members))
-	return replicated.FindFirst(latest.Members, mayHoldLocks) != nil && m.now < m.shutdown.suspensionTime+timeout
+	timeout := m.timing.renewal + scaleInterval(m.config.FailureTimeout, latest.CountMembers())
+	return latest.FindRecord(mayHoldLocks) != nil && m.now < m.shutdown.suspensionTime+timeout
 }
 
 // monitorSuspendedMembers keeps the members that decline their lease from becoming
@@ -162,12 +162,13 @@ func (m *Machine) isNeededAsVoter(latest *replicated.State) bool {
 func (c *coordinator) monitorSuspendedMembers() {
 	current := c.getState()
 	isSuspended := current.IsSuspended()
-	for index := range current.Members {
-		member := &current.Members[index]
+	for member := range current.AllRecords() {
+		if !isSuspended && !member.IsIdle {
+			continue
+		}
 		s := c.sessions[member.ID]
 		isSilent := c.now-max(s.createTime, s.renewalTime) >= member.FailureTimeout
 		switch {
-		case !isSuspended && !member.IsIdle:
 		case s.isRenewing(c.now, member.FailureTimeout):
 			c.detector.ResetSuspicion(c.now, member.ID)
 		case member.IsIdle && isSilent && !c.announcement.isPending[member.Address]:
@@ -191,9 +192,14 @@ func (c *coordinator) planShutdown(d *draft) {
 			delete(c.voterContacts, v.ID) // Its silence so far was no failure.
 		}
 	}
+	c.planIdleMembers(d, d.Members)
+}
+
+// planIdleMembers records which of records, the draft's servers or workers, are idle.
+func (c *coordinator) planIdleMembers(d *draft, records []replicated.Record) {
 	current, isSuspended := c.getState(), d.IsSuspended()
-	for index := range d.Members {
-		member := &d.Members[index]
+	for index := range records {
+		member := &records[index]
 		switch s := c.sessions[member.ID]; {
 		case s == nil || s.renewal == nil || s.deathCause != "" || s.renewal.Version != current.Version:
 		case isSuspended:

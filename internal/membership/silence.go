@@ -17,8 +17,8 @@ import (
 // but a demotion that most voters cannot store would stop the quorum checks.
 
 const (
-	// maxSuspectCount bounds the peers in one report.
-	maxSuspectCount = 8
+	// maxSuspectCount and maxWorkerSuspectCount bound the servers and the workers in one report.
+	maxSuspectCount, maxWorkerSuspectCount = 8, 128
 	// maxObservedCount bounds the checks for which observers ping, since each ping may cost them a TLS handshake.
 	maxObservedCount = 4
 )
@@ -73,9 +73,11 @@ func (m *member) listSuspects() (suspects []view.MemberID) {
 	if m.view == nil || m.hasEnded {
 		return nil
 	}
+	remainingCounts := [...]int{view.RoleServer: maxSuspectCount, view.RoleWorker: maxWorkerSuspectCount}
 	for _, id := range m.config.GetSuspects() {
-		if peer := m.view.FindMember(id); peer != nil && !peer.IsDemoted() && len(suspects) < maxSuspectCount {
+		if peer := m.view.FindMember(id); peer != nil && !peer.IsDemoted() && remainingCounts[peer.Role] > 0 {
 			suspects = append(suspects, id)
+			remainingCounts[peer.Role]--
 		}
 	}
 	return suspects
@@ -149,6 +151,10 @@ func (c *coordinator) findSilenceCheck(id view.MemberID) *silenceCheck {
 func (c *coordinator) startSilenceChecks(suspects ...view.MemberID) {
 	for _, id := range suspects {
 		member := c.getState().FindMember(id)
+		if member != nil && member.IsWorker() {
+			c.workers.noteReport(member)
+			continue
+		}
 		if c.config.DisablesDemotion || member == nil || member.IsDemoted() || c.sessions[id].deathCause != "" ||
 			c.announcement.isPending[member.Address] || c.isFromBeforeRestart(member) || c.findSilenceCheck(id) != nil {
 			continue

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -91,8 +90,7 @@ func (m *Machine) newStatusHeader(s *replicated.State, c *coordinator) Status {
 // newStatus describes s, with the details that c knows unless c is nil.
 func (m *Machine) newStatus(s *replicated.State, c *coordinator) Status {
 	status := m.newStatusHeader(s, c)
-	for index := range s.Members {
-		member := &s.Members[index]
+	for member := range s.AllRecords() {
 		node := wire.NodeStatus{
 			Node: member.Node, Name: member.Name, Address: member.Address, Incarnation: member.Incarnation,
 			State: wire.NodeActive, IsVoter: slices.Contains(status.Voters, member.Node), CapBytes: member.CapBytes,
@@ -162,5 +160,5 @@ func newFenceStatus(member *replicated.Record, c *coordinator) wire.FenceStatus 
 
 // ListPastEvents returns the changes of membership that the state still records. The node must have joined.
 func (m *Machine) ListPastEvents() []wire.MembershipEvent {
-	return m.member.state.ListEvents(new(view.View))
+	return m.member.state.ListEvents(0)
 }

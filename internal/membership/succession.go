@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
@@ -63,7 +62,7 @@ func (c *coordinator) maySucceed(member *replicated.Record, join *pendingJoin) b
 	current := c.getState()
 	return member != nil && slices.Contains(join.Join.Replaceable, member.Incarnation) &&
 		c.sessions[member.ID].deathCause == "" && isReplaceable(member) &&
-		len(current.Members) < MaxMemberCount && c.findCapWaitCondition(current, member.Node) == ""
+		member.Role == join.Role && current.CountMembers() < MaxMemberCount && c.findCapWaitCondition(current, member.Node) == ""
 }
 
 // deferPredecessorTimeouts keeps the members whose successors wait only for an epoch from being declared dead.
@@ -84,9 +83,10 @@ func (m *member) isUnheardSuccessor(incarnation uint64) bool {
 }
 
 // planSuccessions does not wait as other joins do, because the clients' leases are running out.
-func (c *coordinator) planSuccessions(d *draft) {
-	for index := range d.Members {
-		member := &d.Members[index]
+func (c *coordinator) planSuccessions(d *draft, role view.Role) {
+	records := d.GetRecords(role)
+	for index := range *records {
+		member := &(*records)[index]
 		s := c.sessions[member.ID]
 		if s.deathCause != "" || s.renewal == nil {
 			continue
@@ -98,26 +98,27 @@ func (c *coordinator) planSuccessions(d *draft) {
 			member.QuickRestartCount = 0
 		}
 	}
-	if slices.ContainsFunc(d.departed, func(departed replicated.Departure) bool { return departed.Cause != "" }) {
+	if role == view.RoleServer && slices.ContainsFunc(d.departed, func(departed replicated.Departure) bool { return departed.Cause != "" }) {
 		return // The next change follows at once.
 	}
 	admissionCount := 0
-	for _, node := range slices.Sorted(maps.Keys(c.joins)) {
+	for _, node := range c.listJoiners(role) {
 		join, member := c.joins[node], d.FindNode(node)
 		if admissionCount == maxAdmissionCount || c.isExpired(join) || !c.maySucceed(member, join) ||
-			!c.hasTakenAddress(member, join) || !c.coversSuccessor(member) && c.findWitnessWaitCondition(node) != "" {
+			!c.hasTakenAddress(member, join) || !c.coversSuccessor(member) && c.findWitnessWaitCondition(node) != "" ||
+			role == view.RoleWorker && !c.workers.mayAdmit(d, join) {
 			continue
 		}
-		if c.coversSuccessor(member) {
+		if c.coversSuccessor(member) && (role == view.RoleServer || c.isOnlyVoter()) {
 			c.witnessedSuccessors[node] = join.Incarnation
 		}
 		predecessor := replicated.Predecessor{
-			Member: member.Member, JoinEpoch: member.JoinEpoch, FailureTimeout: member.FailureTimeout,
+			Member: member.Member, JoinVersion: member.JoinVersion, JoinEpoch: member.JoinEpoch, FailureTimeout: member.FailureTimeout,
 		}
 		c.admitNode(d, join)
 		predecessor.Successor = d.LastMemberID
 		d.FindMember(predecessor.Successor).Predecessor = predecessor
-		d.Members = replicated.DeleteMember(d.Members, predecessor.ID)
+		*records = replicated.DeleteMember(*records, predecessor.ID)
 		delete(c.joins, node)
 		admissionCount++
 	}
@@ -127,7 +128,8 @@ func (c *coordinator) planSuccessions(d *draft) {
 func (d *draft) removePredecessor(member *replicated.Record) {
 	if p := member.Predecessor; member.HasPredecessor() {
 		d.departed = append(d.departed, replicated.Departure{
-			ID: p.ID, Node: p.Node, Incarnation: p.Incarnation, Name: p.Name, JoinEpoch: p.JoinEpoch,
+			ID: p.ID, Node: p.Node, Incarnation: p.Incarnation, Name: p.Name, Role: p.Role,
+			JoinEpoch: p.JoinEpoch, JoinVersion: p.JoinVersion, Version: d.Version,
 			Cause: member.Cause, IsReplaced: member.Cause == "",
 		})
 		member.Predecessor = replicated.Predecessor{}
@@ -151,6 +153,7 @@ func (c *coordinator) endPredecessorSessions(members []replicated.Record) {
 		if s := c.sessions[member.Predecessor.ID]; s != nil {
 			c.logger.Info("admitted a restarted daemon as a successor", "restarted_node", member.Node, "epoch", member.JoinEpoch)
 			delete(c.sessions, member.Predecessor.ID)
+			delete(c.jobReporters, member.Predecessor.ID)
 			c.detector.RemoveMember(member.Predecessor.ID)
 			if s.deathCause != "" {
 				c.decideDeath(member, s.deathCause)

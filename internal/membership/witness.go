@@ -140,10 +140,10 @@ func (c *coordinator) queryWitnesses() {
 		return
 	}
 	current := c.getState()
-	needsWitness := func(member replicated.Record) bool {
-		return member.Stage == replicated.StageAlive && !c.isWitnessed(&member)
+	needsWitness := func(member *replicated.Record) bool {
+		return member.Stage == replicated.StageAlive && !c.isWitnessed(member)
 	}
-	if len(c.joins) == 0 && !slices.ContainsFunc(current.Members, needsWitness) {
+	if len(c.joins) == 0 && current.FindRecord(needsWitness) == nil {
 		return
 	}
 	if c.now >= c.witnessQueryTime || current.Version != c.witnessQueryVersion {
@@ -180,8 +180,8 @@ func (c *coordinator) noteWitnessReport(message *Message) {
 func (c *coordinator) releaseAdmissions(version uint64) {
 	previous := c.witnessedVersion
 	c.witnessedVersion = max(previous, version)
-	for index := range c.getState().Members {
-		if member := &c.getState().Members[index]; member.JoinVersion > previous {
+	for member := range c.getState().AllRecords() {
+		if member.JoinVersion > previous {
 			c.sendUpdate(member, nil)
 		}
 	}
@@ -213,7 +213,7 @@ func (c *coordinator) findWitnessWaitCondition(node uint32) string {
 }
 
 // isDeathWitnessed reports whether the expiry of the dead member's lease may count as its fence. An only voter
-// first needs a third member to store the death, if there is one. diskCheck.newResumption relies on that.
+// first needs a third server to store the death, if there is one. diskCheck.newResumption relies on that.
 func (c *coordinator) isDeathWitnessed(dead *replicated.Record) bool {
 	current, s := c.getState(), c.sessions[dead.ID]
 	s.deathVersion = cmp.Or(s.deathVersion, current.Version)

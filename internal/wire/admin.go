@@ -89,6 +89,8 @@ type MembershipEvent struct {
 	Name        string `json:"name"`
 	Incarnation uint64 `json:"incarnation"`
 	Epoch       uint32 `json:"epoch"`
+	// Version is the position of the change in the membership log. It orders the changes of workers, which use no epoch.
+	Version uint64 `json:"version,omitempty"`
 }
 
 // LockDump describes one resource.

@@ -17,59 +17,61 @@ const (
 	EventReplaced = "replaced"
 )
 
-// ListEvents returns the changes of membership since previous in the order of their epochs,
-// also those of views that the node has skipped. Within one view, removals come first.
-// A change whose epoch s does not record counts as part of the last view.
-func (s *State) ListEvents(previous *view.View) []wire.MembershipEvent {
-	var removals, joins []wire.MembershipEvent
-	newEvent := func(eventType string, member view.Member, epoch uint32) wire.MembershipEvent {
-		return wire.MembershipEvent{
-			Type: eventType, Node: member.Node, Name: member.Name, Incarnation: member.Incarnation,
-			Epoch: cmp.Or(epoch, s.Epoch),
+// ListEvents returns the changes of membership from the state with firstVersion on, in their order.
+// Within one change, removals come first. If s has dropped some of them, the result starts with a marker.
+func (s *State) ListEvents(firstVersion uint64) (events []wire.MembershipEvent) {
+	addEvent := func(eventType string, member *view.Member, epoch uint32, version uint64) {
+		if version >= firstVersion {
+			events = append(events, wire.MembershipEvent{
+				Type: eventType, Node: member.Node, Name: member.Name, Incarnation: member.Incarnation,
+				Epoch: cmp.Or(epoch, s.Epoch), Version: version,
+			})
 		}
 	}
-	addRemoval := func(member view.Member) {
-		eventType, epoch := EventFenced, uint32(0)
-		if departed := s.FindDeparture(member.Node, member.Incarnation); departed != nil {
-			if epoch = departed.Epoch; departed.IsReplaced {
-				eventType = EventReplaced
-			} else if departed.Cause == "" {
-				eventType = EventLeft
+	var gap wire.MembershipEvent
+	for _, departures := range [...][]Departure{s.Departures, s.WorkerDepartures} {
+		for index := range departures {
+			departed := &departures[index]
+			member := &view.Member{Node: departed.Node, Name: departed.Name, Incarnation: departed.Incarnation}
+			addEvent(departed.getEventType(), member, departed.Epoch, departed.Version)
+			if departed.JoinEpoch != 0 {
+				addEvent(EventJoined, member, departed.JoinEpoch, departed.JoinVersion)
 			}
 		}
-		removals = append(removals, newEvent(eventType, member, epoch))
-	}
-	next := s.NewView()
-	for _, member := range previous.Members {
-		if current := next.FindMember(member.ID); current == nil || current.Incarnation != member.Incarnation {
-			addRemoval(member)
+		if len(departures) >= MinDepartureCount && min(departures[0].Version, s.ExpiredVersion) >= firstVersion {
+			gap = wire.MembershipEvent{
+				Type: wire.MembershipIncomplete, Epoch: max(gap.Epoch, departures[0].Epoch),
+				Version: max(gap.Version, min(departures[0].Version, s.ExpiredVersion)),
+			}
 		}
 	}
-	for _, departed := range s.Departures {
-		if departed.JoinEpoch > previous.Epoch {
-			member := view.Member{Node: departed.Node, Name: departed.Name, Incarnation: departed.Incarnation}
-			joins = append(joins, newEvent(EventJoined, member, departed.JoinEpoch))
-			addRemoval(member)
+	for member := range s.AllRecords() {
+		if p := &member.Predecessor; member.HasPredecessor() {
+			addEvent(EventJoined, &p.Member, p.JoinEpoch, p.JoinVersion)
 		}
+		addEvent(EventJoined, &member.Member, member.JoinEpoch, member.JoinVersion)
 	}
-	addJoin := func(member *view.Member, epoch uint32) {
-		if known := previous.FindMember(member.ID); known == nil || known.Incarnation != member.Incarnation {
-			joins = append(joins, newEvent(EventJoined, *member, epoch))
+	getRank := func(event wire.MembershipEvent) int {
+		if event.Type == EventJoined {
+			return 1
 		}
+		return 0
 	}
-	for index := range s.Members {
-		member := &s.Members[index]
-		if member.HasPredecessor() {
-			addJoin(&member.Predecessor.Member, member.Predecessor.JoinEpoch)
-		}
-		addJoin(&member.Member, member.JoinEpoch)
-	}
-	events := slices.Concat(removals, joins)
 	slices.SortStableFunc(events, func(first, second wire.MembershipEvent) int {
-		return cmp.Compare(first.Epoch, second.Epoch)
+		return cmp.Or(cmp.Compare(first.Epoch, second.Epoch), cmp.Compare(first.Version, second.Version), getRank(first)-getRank(second))
 	})
-	if len(s.Departures) == MaxDepartureCount && s.Departures[0].Epoch > previous.Epoch {
-		events = slices.Insert(events, 0, wire.MembershipEvent{Type: wire.MembershipIncomplete, Epoch: s.Departures[0].Epoch})
+	if gap.Type != "" {
+		events = slices.Insert(events, 0, gap)
 	}
 	return events
+}
+
+func (d *Departure) getEventType() string {
+	switch {
+	case d.IsReplaced:
+		return EventReplaced
+	case d.Cause == "":
+		return EventLeft
+	}
+	return EventFenced
 }

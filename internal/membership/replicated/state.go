@@ -4,7 +4,9 @@ package replicated
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
@@ -12,9 +14,7 @@ import (
 )
 
 const (
-	// MaxDepartureCount bounds the history of removed members.
-	MaxDepartureCount = 256
-	maxShardCount     = 1 << 16
+	maxShardCount = 1 << 16
 	// maxVoterCount allows for one replacement beside five voters.
 	maxVoterCount = 6
 )
@@ -78,6 +78,7 @@ type Record struct {
 type Predecessor struct {
 	view.Member
 	FailureTimeout time.Duration `json:"failure_timeout"`
+	JoinVersion    uint64        `json:"join_version,omitempty"`
 	JoinEpoch      uint32        `json:"join_epoch,omitempty"`
 }
 
@@ -89,28 +90,16 @@ func (r *Record) HasIncarnation(incarnation uint64) bool {
 	return r.Incarnation == incarnation || r.HasPredecessor() && r.Predecessor.Incarnation == incarnation
 }
 
+// HasSameView reports whether r and other differ in nothing that a view shows.
+func (r *Record) HasSameView(other *Record) bool {
+	return r.Member == other.Member && r.Predecessor == other.Predecessor
+}
+
 // GetPeer returns the member's node and address.
 func (r *Record) GetPeer() Peer { return Peer{Node: r.Node, Address: r.Address} }
 
 // IsUnstable reports whether the member has been demoted repeatedly. It owns no shards while a stable member can.
 func (r *Record) IsUnstable() bool { return r.RecentDemotionCount > 1 }
-
-// Departure describes a removed member.
-type Departure struct {
-	ID          view.MemberID `json:"id"`
-	Node        uint32        `json:"node"`
-	Incarnation uint64        `json:"incarnation"`
-	Name        string        `json:"name,omitempty"`
-	// JoinEpoch and Epoch are those of the first views with and without the member.
-	JoinEpoch uint32 `json:"join_epoch,omitempty"`
-	Epoch     uint32 `json:"epoch,omitempty"`
-	// IsReplaced is set for a predecessor that its successor has released.
-	IsReplaced bool `json:"replaced,omitempty"`
-	// Cause is empty for that, and if the member left after a drain.
-	Cause        string          `json:"cause,omitempty"`
-	AgentTimeout time.Duration   `json:"agent_timeout,omitempty"`
-	History      *FailureHistory `json:"history,omitempty"`
-}
 
 // Voter is one appointment of a node to the Raft group.
 type Voter struct {
@@ -157,9 +146,13 @@ func FindFirst[T any](items []T, matches func(*T) bool) *T {
 
 // Header is the part of the state that every change carries in full.
 type Header struct {
-	// Version counts changes. Epoch rises only with those that alter the view.
+	// Version counts changes. Epoch rises only with those that alter the servers or the shards.
 	Version uint64 `json:"version"`
 	Epoch   uint32 `json:"epoch"`
+	// WorkerVersion is the version of the worker table. It rises only with the changes that alter that table.
+	WorkerVersion uint32 `json:"worker_version,omitempty"`
+	// ExpiredVersion is the last version whose departures no rule needs any more; see MinDepartureCount.
+	ExpiredVersion uint64 `json:"expired_version,omitempty"`
 	// RestartVersion is the version of the first join after the whole cluster was down.
 	RestartVersion uint64        `json:"restart_version"`
 	LastMemberID   view.MemberID `json:"last_member_id"`
@@ -195,16 +188,21 @@ func (h *Header) IsConfiguredVoter(node uint32) bool { return node <= uint32(h.V
 // State is what Raft replicates. A state and its slices are immutable.
 type State struct {
 	Header
-	Members    []Record    `json:"members"` // sorted by ID
-	Shards     ShardTable  `json:"shards"`
-	Departures []Departure `json:"departures,omitempty"` // oldest first
+	// Members has the servers, and Workers the workers. Both are sorted by ID, and have no ID or node in common.
+	Members []Record   `json:"members"`
+	Workers []Record   `json:"workers,omitempty"`
+	Shards  ShardTable `json:"shards"`
+	// Departures has the removed servers, and WorkerDepartures the removed workers. The oldest are first.
+	Departures       []Departure `json:"departures,omitempty"`
+	WorkerDepartures []Departure `json:"worker_departures,omitempty"`
 }
 
 // Change leads from the state with Version-1 to the one with Version. It holds
 // results, not commands, so that different releases cannot apply it differently.
 type Change struct {
 	Header
-	Members    []Record    `json:"members,omitempty"` // added or modified
+	// Members has the added and modified servers and workers, sorted by ID.
+	Members    []Record    `json:"members,omitempty"`
 	Departures []Departure `json:"departures,omitempty"`
 	// Moves holds pairs of a shard index and its new owner, which may be the previous one.
 	Moves [][2]uint16 `json:"moves,omitempty"`
@@ -212,7 +210,7 @@ type Change struct {
 
 // SearchMember returns the index at which members, sorted by ID, has or would have id.
 func SearchMember(members []Record, id view.MemberID) (index int, found bool) {
-	return slices.BinarySearchFunc(members, id, func(r Record, id view.MemberID) int { return cmp.Compare(r.ID, id) })
+	return sort.Find(len(members), func(index int) int { return cmp.Compare(id, members[index].ID) }) // It copies no Record.
 }
 
 // DeleteMember removes the member with id from members, which is sorted by ID, if it is there.
@@ -223,55 +221,57 @@ func DeleteMember(members []Record, id view.MemberID) []Record {
 	return members
 }
 
-// FindMember returns the member with the given id, or nil.
+// FindMember returns the server or worker with the given id, or nil.
 func (s *State) FindMember(id view.MemberID) *Record {
-	if index, found := SearchMember(s.Members, id); found {
-		return &s.Members[index]
+	for _, records := range [...][]Record{s.Members, s.Workers} {
+		if index, found := SearchMember(records, id); found {
+			return &records[index]
+		}
 	}
 	return nil
 }
 
-// FindNode returns the member that is the current incarnation of node, or nil.
+// FindNode returns the server or worker that is the current incarnation of node, or nil.
 func (s *State) FindNode(node uint32) *Record {
-	return FindFirst(s.Members, func(r *Record) bool { return r.Node == node })
+	return s.FindRecord(func(r *Record) bool { return r.Node == node })
 }
 
-// FindDeparture returns the departure of the given incarnation of node, or nil.
-func (s *State) FindDeparture(node uint32, incarnation uint64) *Departure {
-	return FindFirst(s.Departures, func(d *Departure) bool { return d.Node == node && d.Incarnation == incarnation })
-}
-
-// FindLastDeparture returns the latest departure of node, or an empty one.
-func (s *State) FindLastDeparture(node uint32) Departure {
-	for index := len(s.Departures) - 1; index >= 0; index-- {
-		if s.Departures[index].Node == node {
-			return s.Departures[index]
-		}
+// FindRecord returns the first server, or else the first worker, that matches, or nil.
+func (s *State) FindRecord(matches func(*Record) bool) *Record {
+	if server := FindFirst(s.Members, matches); server != nil {
+		return server
 	}
-	return Departure{}
+	return FindFirst(s.Workers, matches)
 }
 
-// ApplyChange returns the state that follows s.
+// AllRecords returns the servers, and then the workers.
+func (s *State) AllRecords() iter.Seq[*Record] {
+	return func(yield func(*Record) bool) { s.FindRecord(func(r *Record) bool { return !yield(r) }) }
+}
+
+// CountMembers returns the number of servers and workers.
+func (s *State) CountMembers() int { return len(s.Members) + len(s.Workers) }
+
+// GetRecords returns the field of s that has the members with the given role.
+func (s *State) GetRecords(role view.Role) *[]Record {
+	if role == view.RoleWorker {
+		return &s.Workers
+	}
+	return &s.Members
+}
+
+// ApplyChange returns the state that follows s. It shares the slices that c leaves unchanged.
 func (s *State) ApplyChange(c *Change) (*State, error) {
 	if c.Version != s.Version+1 || c.Epoch < s.Epoch {
 		return nil, fmt.Errorf("change to version %d, epoch %d does not follow version %d, epoch %d",
 			c.Version, c.Epoch, s.Version, s.Epoch)
 	}
-	next := &State{Header: c.Header, Members: slices.Clone(s.Members), Shards: s.Shards, Departures: s.Departures}
-	for _, departed := range c.Departures {
-		next.Members = DeleteMember(next.Members, departed.ID)
-	}
-	if len(c.Departures) > 0 {
-		all := slices.Concat(s.Departures, c.Departures)
-		next.Departures = all[max(0, len(all)-MaxDepartureCount):]
-	}
-	for _, member := range c.Members {
-		next.Members = DeleteMember(next.Members, member.Predecessor.ID)
-		if index, found := SearchMember(next.Members, member.ID); found {
-			next.Members[index] = member
-		} else {
-			next.Members = slices.Insert(next.Members, index, member)
-		}
+	next := &State{
+		Header: c.Header, Shards: s.Shards,
+		Members:          applyRecords(s.Members, c, view.RoleServer),
+		Workers:          applyRecords(s.Workers, c, view.RoleWorker),
+		Departures:       applyDepartures(s.Departures, c, view.RoleServer),
+		WorkerDepartures: applyDepartures(s.WorkerDepartures, c, view.RoleWorker),
 	}
 	if len(c.Moves) > 0 {
 		next.Shards = slices.Clone(s.Shards)
@@ -285,10 +285,40 @@ func (s *State) ApplyChange(c *Change) (*State, error) {
 	return next, nil
 }
 
+// applyRecords returns what c makes of records, which are the members with the given role.
+func applyRecords(records []Record, c *Change, role view.Role) []Record {
+	var updated []Record
+	var obsoleteIDs []view.MemberID
+	for _, departed := range c.Departures {
+		if departed.Role == role {
+			obsoleteIDs = append(obsoleteIDs, departed.ID)
+		}
+	}
+	for _, member := range c.Members {
+		if member.Role == role {
+			updated, obsoleteIDs = append(updated, member), append(obsoleteIDs, member.ID, member.Predecessor.ID)
+		}
+	}
+	if len(obsoleteIDs) == 0 {
+		return records
+	}
+	slices.Sort(obsoleteIDs)
+	next := make([]Record, 0, len(records)+len(updated))
+	for index := range records {
+		for ; len(updated) > 0 && updated[0].ID <= records[index].ID; updated = updated[1:] {
+			next = append(next, updated[0])
+		}
+		if _, isObsolete := slices.BinarySearch(obsoleteIDs, records[index].ID); !isObsolete {
+			next = append(next, records[index])
+		}
+	}
+	return append(next, updated...)
+}
+
 // IsSuspended reports whether the cluster has reached step 2.
 func (s *State) IsSuspended() bool {
 	isDraining := func(member *Record) bool { return member.Stage == StageAlive && member.Draining }
-	return s.IsQuorumStopped() && FindFirst(s.Members, isDraining) == nil
+	return s.IsQuorumStopped() && s.FindRecord(isDraining) == nil
 }
 
 // ListViewMembers returns the members of records and their predecessors, sorted by ID.
@@ -305,8 +335,32 @@ func ListViewMembers(records []Record) []view.Member {
 }
 
 // NewView returns the view that s describes.
-func (s *State) NewView() *view.View {
-	return &view.View{Epoch: s.Epoch, GroupDigits: s.GroupDigits, Members: ListViewMembers(s.Members), Shards: s.Shards}
+func (s *State) NewView() *view.View { return s.AdvanceView(new(view.View), new(State)) }
+
+// AdvanceView returns the view that s describes, given previous, which is that of previousState. It shares what has not
+// changed. If s has no server, the result has the last servers and their epoch, since a view needs an owner for each shard.
+func (s *State) AdvanceView(previous *view.View, previousState *State) *view.View {
+	next := previous.WithWorkers(previous.Workers.Apply(s.diffWorkers(previousState)))
+	if s.Epoch != previous.Epoch && len(s.Members) > 0 {
+		next.Epoch, next.GroupDigits, next.Members, next.Shards = s.Epoch, s.GroupDigits, ListViewMembers(s.Members), s.Shards
+	}
+	return next
+}
+
+// diffWorkers returns the delta from the worker table of previous to that of s.
+func (s *State) diffWorkers(previous *State) view.WorkerDelta {
+	delta := view.WorkerDelta{Version: s.WorkerVersion}
+	for before, after := previous.Workers, s.Workers; len(before)+len(after) > 0; {
+		switch {
+		case len(before) > 0 && len(after) > 0 && before[0].HasSameView(&after[0]):
+			before, after = before[1:], after[1:]
+		case len(after) == 0 || len(before) > 0 && before[0].ID <= after[0].ID:
+			delta.Removed, before = append(delta.Removed, before[0].ID, before[0].Predecessor.ID), before[1:]
+		default:
+			delta.Updated, after = append(delta.Updated, ListViewMembers(after[:1])...), after[1:]
+		}
+	}
+	return delta
 }
 
 // RemoveSecrets returns a copy of records without the fence configurations.

@@ -25,8 +25,9 @@ func newTestRecord(node uint32) Record {
 func newTestChange() *Change {
 	change := &Change{
 		Header: newTestState().Header, Members: []Record{newTestRecord(2)}, Moves: [][2]uint16{{1, 2}},
-		Departures: []Departure{{ID: 3, Node: 3, Incarnation: 3, Epoch: 8, Cause: "silence"}},
+		Departures: []Departure{{ID: 3, Node: 3, Incarnation: 3, Epoch: 8, Version: 5, Cause: "silence"}},
 	}
+	change.Members[0].JoinVersion = 5
 	change.Version, change.Epoch = 5, 8
 	return change
 }
@@ -43,7 +44,7 @@ func TestApplyChangeReturnsANewState(t *testing.T) {
 	if next.FindNode(3) != nil || next.FindMember(2) == nil || next.Shards[1] != (view.Shard{Owner: 2, Epoch: 8}) {
 		t.Errorf("state = %+v, expected node 2 in place of node 3", next)
 	}
-	events := next.ListEvents(previous.NewView())
+	events := next.ListEvents(previous.Version + 1)
 	if len(events) != 2 || events[0].Type != EventFenced || events[1].Type != EventJoined {
 		t.Errorf("events = %+v, expected a fence and then a join", events)
 	}

@@ -3,6 +3,7 @@ package replicated
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
@@ -53,11 +54,16 @@ func CheckShardCount(count int) error {
 
 // Validate returns an error if a decoded value is inconsistent.
 func (s *State) Validate() error {
-	if err := errors.Join(s.Header.Validate(), validateRecords(s.Members), CheckShardCount(len(s.Shards))); err != nil {
+	if err := errors.Join(s.Header.Validate(), validateRecords(s.Members), validateRecords(s.Workers),
+		CheckShardCount(len(s.Shards))); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(s.Members, func(r Record) bool { return r.IsWorker() }) ||
+		slices.ContainsFunc(s.Workers, func(r Record) bool { return !r.IsWorker() }) {
+		return errors.New("a member is listed under the other role")
+	}
 	for index, shard := range s.Shards {
-		if len(s.Members) > 0 && s.FindMember(shard.Owner) == nil {
+		if _, isServer := SearchMember(s.Members, shard.Owner); len(s.Members) > 0 && !isServer {
 			return fmt.Errorf("owner %d of shard %d is not a member", shard.Owner, index)
 		}
 	}

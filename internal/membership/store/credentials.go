@@ -49,7 +49,9 @@ func (s *File) convertDevices(stored *State, convert func(fence.Device, cipher.A
 	result, log, applied := *stored, *stored.Log, *stored.Log.State
 	result.Log, log.State = &log, &applied
 	applied.Members, log.Entries = slices.Clone(applied.Members), slices.Clone(log.Entries)
+	applied.Workers = slices.Clone(applied.Workers)
 	convertRecords(applied.Members)
+	convertRecords(applied.Workers)
 	for index, entry := range log.Entries {
 		change, confChange, err := entry.Decode()
 		requireSuccess(err) // The log was validated when it was decoded.

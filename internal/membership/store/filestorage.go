@@ -30,10 +30,8 @@ const (
 	// damagedSuffix ends the name under which a damaged database is kept once it is replaced.
 	damagedSuffix = ".damaged"
 	// formatVersion is the version of the stored format that this release writes. It
-	// also reads version 1, which has a subset of the fields.
-	formatVersion = 3
-	// sealedFormatVersion replaces it if the state has sealed parameters, which an earlier release would drop.
-	sealedFormatVersion = 4
+	// also reads the earlier ones, which have a subset of the fields.
+	formatVersion = 5
 	// maxFormatLength bounds the digits of a format version. A longer value is damage.
 	maxFormatLength = 4
 
@@ -64,9 +62,8 @@ type File struct {
 	mutex sync.Mutex
 	// savedData is the encoded state of the last Save, or nil if that failed.
 	savedData []byte
-	// bootRecordPath and savedFormat go with savedData.
+	// bootRecordPath goes with savedData.
 	bootRecordPath string
-	savedFormat    int
 	// database is nil before the first Save, and after a failed one.
 	database  *bbolt.DB
 	isDamaged bool
@@ -193,9 +190,9 @@ func checkFormat(format []byte) error {
 	if err != nil || version < 1 || len(format) > maxFormatLength {
 		return errors.New("it has no valid format version")
 	}
-	if version > sealedFormatVersion {
+	if version > formatVersion {
 		return fmt.Errorf("%w: it has format version %q, and this release reads 1 to %d",
-			errLaterFormat, format, sealedFormatVersion)
+			errLaterFormat, format, formatVersion)
 	}
 	return nil
 }
@@ -204,15 +201,11 @@ func checkFormat(format []byte) error {
 func (s *File) Save(stored *State) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.savedFormat = formatVersion
 	isRetired := stored.Log != nil && replicated.GetAppointmentVersion(stored.Log.VoterID) <= stored.RetiredVersion
 	stored = s.convertDevices(stored, func(device fence.Device, aead cipher.AEAD) (fence.Device, bool) {
 		sealed, hasChanged := device.SealCredentials(aead)
-		if isRetired { // The voters have later logs, and a node without a vote must be able to go back to format 3.
+		if isRetired { // The voters have later logs, so no fence needs these credentials.
 			sealed.SealedParameters, hasChanged = nil, true
-		}
-		if sealed.SealedParameters != nil {
-			s.savedFormat = sealedFormatVersion
 		}
 		return sealed, hasChanged
 	})
@@ -245,7 +238,7 @@ func (s *File) saveData(data []byte, provenance Provenance) error {
 		if s.database == nil {
 			return s.replaceDatabase(data)
 		}
-		return writeDatabase(s.database, data, s.savedFormat)
+		return writeDatabase(s.database, data)
 	})
 	if err != nil {
 		return fmt.Errorf("write %s: %w", s.path, err)
@@ -289,7 +282,7 @@ func (s *File) replaceDatabase(data []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := writeDatabase(s.database, data, s.savedFormat); err != nil {
+	if err := writeDatabase(s.database, data); err != nil {
 		return err
 	}
 	if s.isDamaged {
@@ -302,7 +295,7 @@ func (s *File) replaceDatabase(data []byte) (err error) {
 	return errors.Join(s.directory.Sync(), syncPath(filepath.Join(s.directory.Name(), "..")))
 }
 
-func writeDatabase(database *bbolt.DB, data []byte, format int) error {
+func writeDatabase(database *bbolt.DB, data []byte) error {
 	return database.Update(func(transaction *bbolt.Tx) error {
 		bucket, err := transaction.CreateBucketIfNotExists(bucketName)
 		if err != nil {
@@ -312,7 +305,7 @@ func writeDatabase(database *bbolt.DB, data []byte, format int) error {
 			err = bucket.Put(originKey, describeOrigin(database.Path()))
 		}
 		return errors.Join(err,
-			bucket.Put(formatKey, []byte(strconv.Itoa(format))),
+			bucket.Put(formatKey, []byte(strconv.Itoa(formatVersion))),
 			bucket.Put(stateKey, data),
 			bucket.Put(checksumKey, encodeChecksum(data)))
 	})
