@@ -76,6 +76,7 @@ type catchUp struct {
 // this node that is newer than the one it serves. contacts are v's fellow voters.
 func (m *Machine) considerAppointment(v *replicated.Voter, contacts []replicated.Voter) {
 	switch {
+	case m.isWorker():
 	case v == nil || m.replica != nil && v.ID <= m.replica.id || m.idleLog != nil && v.ID < m.idleLog.VoterID:
 	case m.hasRetired(v.ID):
 	case m.isNewAppointment(v):

@@ -114,6 +114,8 @@ type session struct {
 	proofDeadline time.Duration
 	// isRefused is set if the member's address has refused a connection since the last renewal.
 	isRefused bool
+	// The detector learns of no refusal before minRefusalTime. Each starts probes, and the next plan would discard it.
+	minRefusalTime time.Duration
 
 	redialTime    time.Duration // zero if no redial is due
 	redialBackoff backoff

@@ -8,15 +8,13 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/bbolt"
-
 	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
 func TestVotersStoreNoFencePassword(t *testing.T) {
-	s, directory := startSimulator(t, simOptions{nodeCount: 4, voterCount: 3, initialVoterCount: 1}), t.TempDir()
+	s, directory := startSimulator(t, simOptions{nodeCount: 5, workerCount: 1, voterCount: 3, initialVoterCount: 1}), t.TempDir()
 	file, err := store.OpenFile(directory)
 	requireNoError(t, err)
 	defer func() { requireNoError(t, file.Close()) }()
@@ -48,27 +46,13 @@ func TestVotersStoreNoFencePassword(t *testing.T) {
 			t.Fatalf("loaded %s, expected %s", actual, expected)
 		}
 	}
-	if format := readStoredFormat(t, directory); format != "4" {
-		t.Errorf("format = %q, expected 4, which a release that would drop the password refuses", format)
-	}
 	err = fence.RunAgents(t.Context(), *sealed.Log.State.Members[0].Fence, fence.Target{})
 	if err == nil || !strings.Contains(err.Error(), "another cluster key") {
 		t.Errorf("a fence after a change of the key has the result %v, expected an error that names it", err)
 	}
 }
 
-func readStoredFormat(t *testing.T, directory string) (format string) {
-	database, err := bbolt.Open(filepath.Join(directory, store.FileName), 0, &bbolt.Options{ReadOnly: true})
-	requireNoError(t, err)
-	defer database.Close()
-	requireNoError(t, database.View(func(transaction *bbolt.Tx) error {
-		format = string(transaction.Bucket([]byte("membership")).Get([]byte("format")))
-		return nil
-	}))
-	return format
-}
-
-func TestFormerVoterStoresTheFormatOfEarlierReleases(t *testing.T) {
+func TestFormerVoterStoresNoCredentials(t *testing.T) {
 	s, directory := startSimulator(t, simOptions{nodeCount: 4, voterCount: 3}), t.TempDir()
 	s.powerOff(s.hosts[0])
 	s.waitUntil(time.Minute, "a substitute", func() bool { return s.getLastHost().process.machine.replica != nil })
@@ -80,7 +64,9 @@ func TestFormerVoterStoresTheFormatOfEarlierReleases(t *testing.T) {
 	file.SetClusterKey([]byte("key"))
 	requireNoError(t, file.Save(s.getLastHost().disk.state.Load()))
 	requireNoError(t, file.Close())
-	if format := readStoredFormat(t, directory); format != "3" {
-		t.Errorf("format = %q, expected 3", format)
+	content, err := os.ReadFile(filepath.Join(directory, store.FileName))
+	requireNoError(t, err)
+	if !bytes.Contains(content, []byte(`"devices"`)) || bytes.Contains(content, []byte("sealed_parameters")) || bytes.Contains(content, []byte(testSecret)) {
+		t.Error("expected a file with the members' devices, and without their credentials")
 	}
 }

@@ -183,7 +183,7 @@ func (c *coordinator) redialMembers() {
 
 func (c *coordinator) handleRefusal(address string) {
 	c.noteRefusedAddress(address)
-	if member := c.findMemberAt(address); member != nil && c.now >= c.getRestartDeadline(member) {
+	if member := c.findMemberAt(address); member != nil && c.now >= max(c.getRestartDeadline(member), c.sessions[member.ID].minRefusalTime) {
 		c.detector.RecordRefusal(c.now, member.ID)
 		c.planSoon(c.now)
 	}

@@ -87,6 +87,10 @@ func runRandomFaults(t *testing.T, seed uint64, isFromOneVoter bool, extraFaults
 		options.initialVoterCount = 1
 	}
 	options.allowsSuccession, options.hasQuorumFile = seed >= firstSuccessionSeed, seed >= firstQuorumFileSeed
+	if seed >= firstWorkerSeed {
+		options.workerCount, options.allowsSuccession = 1+random.IntN(6), random.IntN(4) > 0
+		options.nodeCount, options.hasQuorumFile = options.nodeCount+options.workerCount, random.IntN(4) == 0
+	}
 	f := &faultInjector{simulator: newSimulator(t, options)}
 	f.observeSend = f.injectDiskRollback
 	f.startStoppedHosts()
@@ -164,7 +168,7 @@ func (f *faultInjector) checkLiveness() {
 	}) {
 		f.failf("the cluster has stopped, and no node's status names the recover command")
 	}
-	f.recoverCluster(f.hosts[f.random.IntN(min(len(f.hosts), simSeedCount))])
+	f.recoverCluster(f.hosts[f.random.IntN(min(len(f.hosts)-f.workerCount, simSeedCount))])
 	f.waitUntil(livenessTimeout, "all nodes serve for 15 s in one view after the recovery", isStable)
 }
 
@@ -251,7 +255,7 @@ func (f *faultInjector) injectRequest(host *simHost) {
 	}
 	request := Request{Kind: []RequestKind{RequestStatus, RequestPausePolicy, RequestResumePolicy}[f.random.IntN(3)]}
 	if known := p.machine.member.state; known != nil && f.now >= p.resumeTime {
-		if dead := replicated.FindFirst(known.Members, func(r *replicated.Record) bool { return r.Stage == replicated.StageDead }); dead != nil {
+		if dead := known.FindRecord(func(r *replicated.Record) bool { return r.Stage == replicated.StageDead }); dead != nil {
 			request = Request{Kind: RequestFenceAck, Node: dead.Node}
 			f.checks.processes[dead.Incarnation].isAcknowledged = true
 		}

@@ -66,7 +66,7 @@ func (c *invariantChecker) checkResumption(p *simProcess) {
 		if len(c.states[version].PreviousVoters) == 0 && len(c.states[version].Voters) > 1 {
 			c.failf("node %d resumed alone at version %d, although several voters have committed %d", p.host.node, resumed.Version, version)
 		}
-		for _, member := range c.states[version].Members {
+		for member := range c.states[version].AllRecords() {
 			other := c.processes[member.Incarnation]
 			// A voter that served without its witnesses is on no other disk. It must be as harmless as after a fence.
 			isFenced := other.host == p.host && other.machine.resumption.isAlone && !c.canUseLocks(other)
@@ -77,7 +77,7 @@ func (c *invariantChecker) checkResumption(p *simProcess) {
 		c.lostStates = append(c.lostStates, c.states[version])
 		delete(c.states, version)
 	}
-	for _, member := range resumed.Members {
+	for member := range resumed.AllRecords() {
 		other := c.processes[member.Incarnation]
 		if m := &other.machine.member; other.host.process == other && member.Stage == replicated.StageAlive && m.state != nil && m.state.Version > resumed.Version {
 			c.failf("node %d resumed at version %d, and member %d has version %d", p.host.node, resumed.Version, member.Node, m.state.Version)
@@ -153,18 +153,21 @@ func (c *invariantChecker) checkState(applied *replicated.State) {
 	if applied.Epoch != previous.Epoch && applied.Epoch <= c.lostEpoch && !c.isReplayed(applied) {
 		c.failf("epoch %d is not above %d, which was published before history was lost", applied.Epoch, c.lostEpoch)
 	}
-	for index := range previous.Members {
-		old := &previous.Members[index]
+	for old := range previous.AllRecords() {
+		if current := applied.FindMember(old.ID); old.IsWorker() && current != nil && *current == *old && !old.IsIdle {
+			continue
+		}
 		if !c.checkSuccession(old, applied) {
 			c.checkProgress(old, applied.FindMember(old.ID), applied.FindDeparture(old.Node, old.Incarnation))
 		}
 	}
-	for index := range applied.Members {
-		if member := &applied.Members[index]; previous.FindMember(member.ID) == nil {
+	for member := range applied.AllRecords() {
+		if previous.FindMember(member.ID) == nil {
 			c.checkAdmission(applied, member)
 		}
 	}
 	c.checkDemotions(previous, applied)
+	c.checkWorkers(previous, applied)
 	for index, shard := range applied.Shards {
 		if old := previous.Shards[index]; shard.Owner != old.Owner && shard.Epoch <= old.Epoch || shard.Epoch > applied.Epoch {
 			c.failf("shard %d went from %+v to %+v in epoch %d", index, old, shard, applied.Epoch)
@@ -216,7 +219,7 @@ func (c *invariantChecker) checkAdmission(applied *replicated.State, member *rep
 		limit, _ := getEpochLimit(c.getWallTime(), c.processes[member.Incarnation].machine.epochOffset, applied.Epoch)
 		isRestartOfOnlyVoter := departed.Node == member.Node && isOnlyVoter(&applied.Header, member.Node) &&
 			!c.processes[departed.Incarnation].hasClients && applied.Epoch+maxEpochLead/2 > limit // The commit can be late.
-		if departed.Cause != "" && departed.Epoch == member.JoinEpoch && !isRestartOfOnlyVoter {
+		if departed.Cause != "" && departed.Epoch == member.JoinEpoch && !member.IsWorker() && !isRestartOfOnlyVoter {
 			c.failf("node %d joined in the view that removed the fenced node %d", member.Node, departed.Node)
 		}
 	}
@@ -240,10 +243,12 @@ func (c *invariantChecker) checkView(p *simProcess, published *view.View) {
 		if earlier != p && !earlier.isReleased && c.canUseLocks(earlier) && c.findPredecessor(p, published) != earlier {
 			c.failf("node %d published a view while its incarnation %d is unfenced", p.host.node, earlier.incarnation)
 		}
-		if earlier.view != nil && published.Epoch <= earlier.view.Epoch {
-			c.failf("node %d published epoch %d after %d", p.host.node, published.Epoch, earlier.view.Epoch)
+		if earlier.view != nil && (published.Epoch < earlier.view.Epoch ||
+			published.Epoch == earlier.view.Epoch && published.Workers.Version() <= earlier.view.Workers.Version()) {
+			c.failf("node %d published epoch %d after %d, or no later worker table", p.host.node, published.Epoch, earlier.view.Epoch)
 		}
 	}
+	c.checkWorkerTable(p, published)
 	c.maxPublishedEpoch = max(c.maxPublishedEpoch, published.Epoch)
 	other := c.views[published.Epoch]
 	if other == nil {

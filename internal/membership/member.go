@@ -386,7 +386,9 @@ func (m *member) publishState(id view.MemberID) {
 		m.output.View = m.view
 	case m.state.Epoch != previousState.Epoch || m.state.WorkerVersion != previousState.WorkerVersion:
 		m.view = m.state.AdvanceView(previous, previousState)
-		m.output.View = m.view
+		if m.view.Epoch != previous.Epoch || m.state.WorkerVersion != previousState.WorkerVersion {
+			m.output.View = m.view
+		}
 		m.output.Events = append(m.output.Events, m.state.ListEvents(previousState.Version+1)...)
 		if previous.FindMember(id).IsDemoted() != m.isDemoted() {
 			m.logDemotion()

@@ -23,17 +23,20 @@ import (
 var isTracing = flag.Bool("membership.trace", false, "log the faults and the machines' records of each simulation")
 
 const (
-	testClusterID   = "test"
-	testSecret      = "hunter2-secret"
-	simSeedCount    = 3
-	simAgentTimeout = 5 * time.Second
+	testClusterID        = "test"
+	testSecret           = "hunter2-secret"
+	simSeedCount         = 3
+	maxPendingEventCount = 1 << 20
+	simAgentTimeout      = 5 * time.Second
 )
 
 var simStartTime = time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC)
 
 type simOptions struct {
-	seed                   uint64
-	nodeCount, voterCount  int
+	seed                  uint64
+	nodeCount, voterCount int
+	// The last workerCount of the nodes are workers, in one site.
+	workerCount            int
 	method                 fence.Method
 	hasPostFence, hasDrift bool
 	disablesDemotion       bool
@@ -81,12 +84,14 @@ type simulator struct {
 
 // simHost is a machine. It outlives its daemons.
 type simHost struct {
-	node      uint32
-	address   string
-	clockRate float64
-	capBytes  int64 // or zero for 1 GiB
-	isOff     bool
-	process   *simProcess
+	node       uint32
+	address    string
+	role       view.Role
+	rack, site string
+	clockRate  float64
+	capBytes   int64 // or zero for 1 GiB
+	isOff      bool
+	process    *simProcess
 	// processes lists every incarnation so far.
 	processes []*simProcess
 	// productUUID is empty on the original hardware.
@@ -181,6 +186,9 @@ func newSimulator(t testing.TB, options simOptions) *simulator {
 	var voters []replicated.Peer
 	for index := range options.nodeCount {
 		host := &simHost{node: uint32(index + 1), address: fmt.Sprint("host-", index+1), clockRate: 1}
+		if index >= options.nodeCount-options.workerCount {
+			host.role, host.site = view.RoleWorker, "cloud"
+		}
 		if options.hasDrift {
 			host.clockRate = 0.95 + 0.1*float64(s.random.IntN(2))
 		}
@@ -240,7 +248,9 @@ func (s *simulator) drawDuration(limit time.Duration) time.Duration {
 func (s *simulator) drawChance(probability float64) bool { return s.random.Float64() < probability }
 
 func (s *simulator) schedule(delay time.Duration, run func()) {
-	s.eventCount++
+	if s.eventCount++; len(s.events) > maxPendingEventCount {
+		s.failf("%d events are pending, so messages multiply", len(s.events))
+	}
 	heap.Push(&s.events, simEvent{time: s.now + delay, serial: s.eventCount, run: run})
 }
 
@@ -278,16 +288,21 @@ func (s *simulator) waitUntilHealthy(timeout time.Duration) {
 
 // isHealthy reports whether exactly the running nodes are members, in service, with leases and the latest view.
 func (s *simulator) isHealthy() bool {
-	latest, runningCount := s.checks.latest, 0
+	latest, runningCount, workerCount := s.checks.latest, 0, 0
 	for _, host := range s.hosts {
 		if p := host.process; p != nil {
-			runningCount++
-			if !s.hasLease(p) || p.view.Epoch != latest.Epoch || p.machine.member.isDemoted() {
+			if host.role == view.RoleWorker {
+				workerCount++
+			} else {
+				runningCount++
+			}
+			if !s.hasLease(p) || p.view.Epoch != latest.Epoch || p.view.Workers.Version() != latest.WorkerVersion || p.machine.member.isDemoted() {
 				return false
 			}
 		}
 	}
-	if latest == nil || len(latest.Members) != runningCount || replicated.FindFirst(latest.Members, (*replicated.Record).HasPredecessor) != nil ||
+	if latest == nil || len(latest.Members) != runningCount || len(latest.Workers) != workerCount ||
+		latest.FindRecord((*replicated.Record).HasPredecessor) != nil ||
 		len(latest.PreviousVoters) > 0 {
 		return false
 	}
@@ -339,6 +354,7 @@ func (s *simulator) newConfig(p *simProcess) Config {
 	config := Config{
 		ClusterID: s.keyClusterID, Node: host.node, Name: fmt.Sprint("name-", host.node), Incarnation: p.incarnation,
 		Address: host.address, CapBytes: cmp.Or(host.capBytes, 1<<30), Fence: fence.Config{Method: s.method},
+		Role: host.role, Rack: host.rack, Site: host.site,
 		GetLoadReport: func() view.LoadReport { return p.report },
 		GetWallTime:   s.getWallTime,
 		GetSuspects:   func() []view.MemberID { return p.suspects },

@@ -71,6 +71,7 @@ func (c *coordinator) deferPredecessorTimeouts() {
 		if member := c.getState().FindNode(node); !c.isExpired(join) && c.maySucceed(member, join) &&
 			c.hasTakenAddress(member, join) {
 			c.detector.RecordRenewal(c.now, member.ID, detector.Renewal{HasLease: true})
+			c.sessions[member.ID].minRefusalTime = c.now + c.timing.retry
 		}
 	}
 }

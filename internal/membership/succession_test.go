@@ -26,6 +26,9 @@ func (p *simProcess) listReplaceableIncarnations() (incarnations []uint64) {
 }
 
 func (s *simulator) findPredecessor(p *simProcess, published *view.View) *simProcess {
+	if worker := published.Workers.FindPredecessor(published.FindNode(p.host.node).ID); worker != nil {
+		return s.checks.processes[worker.Incarnation]
+	}
 	for _, member := range published.Members {
 		if member.Node == p.host.node && member.Successor != 0 {
 			return s.checks.processes[member.Incarnation]

@@ -72,12 +72,15 @@ type MemberSuspicion struct {
 // hasCount reports whether m belongs in a Snapshot. So does a member that has not renewed in this
 // term, since terms can be too short for a suspicion.
 func (d *Detector) hasCount(m *memberState) bool {
+	if m.isWorker() { // Thousands answer a new coordinator one by one.
+		return d.isSuspect(m) || m.restoredAge > 0
+	}
 	return m.downtime > 0 || d.isSuspect(m) || !m.hasShownLease && d.getAge(m) >= d.timing.firstRenewal
 }
 
 // updateSnapshotMembers reports whether the next Snapshot has other members than at the last call.
 func (d *Detector) updateSnapshotMembers() (hasChanged bool) {
-	for _, m := range d.members {
+	for _, m := range d.listServersAndWorkers() {
 		hasCount := d.hasCount(m)
 		hasChanged, m.isInSnapshot = hasChanged || hasCount != m.isInSnapshot, hasCount
 	}
@@ -85,7 +88,7 @@ func (d *Detector) updateSnapshotMembers() (hasChanged bool) {
 }
 
 func (d *Detector) newSnapshot() (snapshot Snapshot) {
-	for _, m := range d.members {
+	for _, m := range d.listServersAndWorkers() {
 		if d.hasCount(m) {
 			snapshot.Members = append(snapshot.Members, MemberSuspicion{
 				ID: m.ID, Age: d.getAge(m), Downtime: m.downtime, RestartAge: m.restartAge, FormerCoordinator: m.formerCoordinator,

@@ -15,7 +15,11 @@ type Member struct {
 	Target
 	Node           uint32
 	FailureTimeout time.Duration
+	Role           view.Role
+	Rack, Site     string
 }
+
+func (m *Member) isWorker() bool { return m.Role == view.RoleWorker }
 
 // Renewal is what a member says about itself when it renews its lease.
 type Renewal struct {
@@ -69,6 +73,7 @@ type Decision struct {
 // memberState is what a Detector knows about a live member. Its times are readings of the quorum clock.
 type memberState struct {
 	Member
+	workerState
 	renewal Renewal
 	// leaseTime is when the member last showed a lease. hasShownLease is set if that was to this coordinator.
 	leaseTime     time.Duration
@@ -119,8 +124,9 @@ type Detector struct {
 	timing timing
 	clock  quorumClock
 
-	// members is sorted by ID.
+	// members has the servers, sorted by ID. byID also has the workers.
 	members []*memberState
+	workers workerSet
 	byID    map[view.MemberID]*memberState
 	byNode  map[uint32]*memberState
 	links   map[[2]view.MemberID]*linkState
@@ -155,20 +161,28 @@ func New(self uint32, failureTimeout, now time.Duration) *Detector {
 // AddMember starts to monitor member, as if it had just shown a lease.
 func (d *Detector) AddMember(now time.Duration, member Member) {
 	added := &memberState{Member: member, leaseTime: d.clock.getTime(now), outageEnd: noOutage, pendingOutageEnd: noOutage}
-	index, _ := slices.BinarySearchFunc(d.members, member.ID, func(m *memberState, id view.MemberID) int {
-		return cmp.Compare(m.ID, id)
-	})
-	d.members, d.byID[member.ID] = slices.Insert(d.members, index, added), added
-	d.byNode[member.Node] = added
+	if d.byID[member.ID], d.byNode[member.Node] = added, added; member.isWorker() {
+		d.workers.addWorker(added)
+	} else {
+		d.members = slices.Insert(d.members, searchMember(d.members, member.ID), added)
+	}
 }
 
 // RemoveMember forgets a member that has left or is dead. Evaluate itself removes those that it declares dead.
 func (d *Detector) RemoveMember(id view.MemberID) {
-	if m := d.byID[id]; m != nil && d.byNode[m.Node] == m {
+	m := d.byID[id]
+	switch {
+	case m == nil:
+		return
+	case m.isWorker():
+		d.workers.removeWorker(m)
+	default:
+		d.members = slices.DeleteFunc(d.members, func(other *memberState) bool { return other == m })
+	}
+	if d.byNode[m.Node] == m {
 		delete(d.byNode, m.Node)
 	}
 	delete(d.byID, id)
-	d.members = slices.DeleteFunc(d.members, func(m *memberState) bool { return m.ID == id })
 	maps.DeleteFunc(d.links, func(ends [2]view.MemberID, _ *linkState) bool { return ends[0] == id || ends[1] == id })
 }
 
@@ -184,7 +198,9 @@ func (d *Detector) RecordRenewal(now time.Duration, id view.MemberID, renewal Re
 	if !renewal.HasLease {
 		return
 	}
-	if m.isLateWithOthers {
+	if m.isLateWithOthers && m.isWorker() {
+		d.noteWorkerReturn(m, quorumTime)
+	} else if m.isLateWithOthers {
 		d.returnDeadline, m.repeatDeadline = quorumTime+d.timing.timeout/2, quorumTime+d.timing.timeout
 	}
 	m.leaseTime, m.restoredAge, m.restartAge, m.hasShownLease = quorumTime, 0, 0, true
@@ -256,11 +272,13 @@ func (d *Detector) Evaluate(now time.Duration, voters []Voter, isRecovering bool
 	maps.DeleteFunc(d.reports, func(_ uint32, r report) bool { return now-r.receiptTime > d.timing.suspicion })
 
 	suspects, observers := d.updateSuspects(elapsed), d.ListObservers()
+	workerSuspects := d.updateWorkerSuspects()
 	d.updateLinks(elapsed)
 	links := d.selectLinks()
 	d.updateCongestion(links)
 	if d.clock.isRunning(now) {
 		d.evaluateSuspects(now, elapsed, suspects, observers, &decision)
+		d.evaluateWorkers(now, workerSuspects, observers, &decision)
 		isLinkEnd := d.judgeLinks(links, &decision)
 		d.planHandover(now, isLinkEnd, &decision)
 	}
@@ -271,14 +289,16 @@ func (d *Detector) Evaluate(now time.Duration, voters []Voter, isRecovering bool
 	hasNewCounts := d.updateSnapshotMembers() && d.quorumTime < d.timing.suspicion
 	if (now >= d.requestTime || hasNewCounts) && len(decision.Deaths) == 0 || decision.Successor != 0 {
 		d.requestTime = now + d.timing.round/2
-		decision.Requests = d.listRequests(suspects, observers, links)
+		decision.Requests = d.listRequests(slices.Concat(suspects, d.workers.probed), observers, links)
 	}
 	return decision
 }
 
 func (d *Detector) declareDeath(death Death, decision *Decision) {
 	decision.Deaths = append(decision.Deaths, death)
-	d.deathTimes = append(d.deathTimes, d.quorumTime)
+	if !d.byID[death.ID].isWorker() {
+		d.deathTimes = append(d.deathTimes, d.quorumTime)
+	}
 	d.RemoveMember(death.ID)
 }
 

@@ -24,4 +24,15 @@
 //     unless lock traffic is overdue.
 //  7. Once a verdict has spared several members, an end that fails to reach them loses against one that reaches them.
 //     So a partition between two groups removes only one of them.
+//
+// Those rules count only servers, and only servers are observers or further peers. These apply to workers:
+//
+//   - A worker is a suspect as under rule 2. The observers probe up to 32 suspects, and at least 4 of each site up to 64.
+//     A suspect is dead after T if a majority has no answer from it, or from most of its site's probed suspects.
+//   - If 4 workers of a rack or site, and 1% of them, are suspects at once, they are dead only after 3/2 T.
+//     While others of that rack or site return, that extends up to 2 T.
+//   - A worker that only the coordinator misses is dead after 3/2 T. If 4 are missed, the coordinator first hands over.
+//     No suspicion outlasts 4 T.
+//   - The worker of a broken link is dead, unless the server fails more other servers than the worker does,
+//     or a larger share of its peers.
 package detector

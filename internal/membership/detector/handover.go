@@ -60,7 +60,7 @@ func (d *Detector) isLosingPackets() bool {
 }
 
 func (d *Detector) planHandover(now time.Duration, isLinkEnd bool, decision *Decision) {
-	missed := d.listMissedMembers()
+	missed := append(d.listMissedMembers(), d.listMissedWorkers()...)
 	isFirstCoordinator := func(m *memberState) bool { return m.formerCoordinator == 0 || m.formerCoordinator == d.self }
 	var reason string
 	switch {

@@ -54,12 +54,13 @@ func (d *Detector) updateLinks(elapsed time.Duration) {
 		haveRenewed := d.byID[link.Ends[0]].hasShownLease && d.byID[link.Ends[1]].hasShownLease
 		link.isReported = link.ReportAge > 0 && !haveRenewed
 	}
-	for _, m := range d.members {
+	maps.DeleteFunc(d.links, func(ends [2]view.MemberID, _ *linkState) bool { return slices.ContainsFunc(ends[:], d.isSuspectWorker) })
+	for _, m := range d.listServersAndWorkers() {
 		for _, id := range m.renewal.Unreachable {
 			ends := sortEnds(m.ID, id)
 			if link := d.links[ends]; link != nil {
 				link.isReported = true
-			} else if id != m.ID && d.byID[id] != nil && len(d.links) < maxLinkCount {
+			} else if id != m.ID && d.byID[id] != nil && d.mayTrackLink(ends) {
 				// The report arrived at the end of elapsed.
 				suspicion := LinkSuspicion{Ends: ends, ReportAge: -elapsed}
 				d.links[ends] = &linkState{LinkSuspicion: suspicion, isReported: true}
@@ -78,6 +79,15 @@ func (d *Detector) updateLinks(elapsed time.Duration) {
 			delete(d.links, ends)
 		}
 	}
+}
+
+// mayTrackLink keeps some capacity for the links between servers.
+func (d *Detector) mayTrackLink(ends [2]view.MemberID) bool {
+	first, second := d.byID[ends[0]], d.byID[ends[1]]
+	if !first.isWorker() && !second.isWorker() {
+		return len(d.links) < maxLinkCount
+	}
+	return first.Role != second.Role && !slices.ContainsFunc(ends[:], d.isSuspectWorker) && len(d.links) < maxLinkCount*3/4
 }
 
 func (d *Detector) updateAges(link *linkState, elapsed time.Duration) {

@@ -28,6 +28,9 @@ type timing struct {
 	restart time.Duration
 	// maxSuspicion (24 s) bounds every extension of a member's deadline.
 	maxSuspicion time.Duration
+	// workerOutage (9 s) is the silence after which the workers of a mass failure are dead. Their returns extend it
+	// up to maxWorkerOutage (12 s).
+	workerOutage, maxWorkerOutage time.Duration
 	// linkReport (7.5 s) and congestedLinkReport (19.5 s) are how long a link that carries probes may stay reported.
 	linkReport, congestedLinkReport time.Duration
 	// fastLinkReport (15 s) is how long it may stay reported, among any number of links, without a sign of congestion.
@@ -43,6 +46,8 @@ func newTiming(timeout time.Duration) timing {
 		suspicion:           timeout / 4,
 		restart:             timeout * 9 / 8,
 		maxSuspicion:        4 * timeout,
+		workerOutage:        timeout * 3 / 2,
+		maxWorkerOutage:     2 * timeout,
 		linkReport:          timeout * 5 / 4,
 		congestedLinkReport: timeout * 13 / 4,
 		fastLinkReport:      timeout * 5 / 2,

@@ -132,10 +132,10 @@ func updateBucket(t *testing.T, directory string, update func(*bbolt.Bucket) err
 }
 
 func TestLoadRejectsUnreadableState(t *testing.T) {
-	for expected, key := range map[string][]byte{`format version "5"`: formatKey, "checksum does not match": stateKey} {
+	for expected, key := range map[string][]byte{`format version "6"`: formatKey, "checksum does not match": stateKey} {
 		directory := t.TempDir()
 		saveVoterState(t, directory)
-		updateBucket(t, directory, func(bucket *bbolt.Bucket) error { return bucket.Put(key, []byte("5")) })
+		updateBucket(t, directory, func(bucket *bbolt.Bucket) error { return bucket.Put(key, []byte("6")) })
 		_, err := loadDirectory(t, directory)
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected one that contains %q", err, expected)
@@ -146,9 +146,10 @@ func TestLoadRejectsUnreadableState(t *testing.T) {
 	}
 }
 
-// The files are those of a voter of commits b575e8e and a0055ae, after one of four nodes had left. Never regenerate them.
+// The files are those of a voter of commits b575e8e, a0055ae and twice da295f6, after one of four nodes had left.
+// Never regenerate them.
 func TestEarlierFormatsOpenWhole(t *testing.T) {
-	for _, name := range []string{"format1", "format2"} {
+	for _, name := range []string{"format1", "format2", "format3", "format4"} {
 		t.Run(name, func(t *testing.T) { checkMigration(t, "testdata/"+name+".db.gz") })
 	}
 }
@@ -183,8 +184,8 @@ func checkMigration(t *testing.T, compressedPath string) {
 		t.Errorf("the migration changed the state to %.500s", codec.EncodeJSON(migrated))
 	}
 	updateBucket(t, directory, func(bucket *bbolt.Bucket) error {
-		if format := string(bucket.Get(formatKey)); format != "3" {
-			t.Errorf("format version = %q after a write, expected 3", format)
+		if format := string(bucket.Get(formatKey)); format != "5" {
+			t.Errorf("format version = %q after a write, expected 5", format)
 		}
 		return nil
 	})

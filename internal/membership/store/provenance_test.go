@@ -43,7 +43,7 @@ func (c provenanceCase) interruptWrite(isCommitted bool) {
 	data := codec.EncodeJSON(&State{ClusterID: "test", Node: 1, Generation: 1, Epoch: 9})
 	c.requireNoError(announceWrite(c.storage.path, c.storage.bootRecordPath, c.storage.version, stateVersion{computeChecksum(data), ProvenanceCurrent}))
 	if isCommitted {
-		c.requireNoError(writeDatabase(c.storage.database, data, formatVersion))
+		c.requireNoError(writeDatabase(c.storage.database, data))
 	}
 }
 
