@@ -17,12 +17,13 @@ const loadSampleCount = 4
 // of all earlier terms. Nothing in it outlives its term.
 type coordinator struct {
 	*Machine
-	term             uint64
-	startTime        time.Duration
-	startMemberCount int
-	detector         *detector.Detector
-	sessions         map[view.MemberID]*session
-	joins            map[uint32]*pendingJoin
+	term      uint64
+	startTime time.Duration
+	// startMemberCount includes the workers.
+	startMemberCount, startServerCount int
+	detector                           *detector.Detector
+	sessions                           map[view.MemberID]*session
+	joins                              map[uint32]*pendingJoin
 	// voterContacts has the last Raft response of each voter ID.
 	voterContacts map[uint64]voterContact
 	requests      []pendingRequest
@@ -162,7 +163,7 @@ func (m *Machine) startCoordinator() {
 	m.replica.quorumDeadline = m.now + m.replica.getQuorumTimeout()
 	m.logger.Info("became the coordinator", "term", c.term)
 	current := c.getState()
-	c.policyPaused, c.startMemberCount = current.PolicyPaused, current.CountMembers()
+	c.policyPaused, c.startMemberCount, c.startServerCount = current.PolicyPaused, current.CountMembers(), len(current.Members)
 	c.createSessions(current.Members, current.Version)
 	c.createSessions(current.Workers, current.Version)
 	if known := m.member.state; known != nil && known.Version < current.Version {

@@ -35,7 +35,7 @@ func (c *coordinator) updateRestartDeadline() {
 		}
 	}
 	timeout, startTime, memberCount := c.config.RestartTimeout, c.startTime, max(c.startMemberCount, len(members))
-	if 2*missingCount > memberCount {
+	if 2*missingCount > max(c.startServerCount, len(members)) {
 		timeout *= majorityRestartFactor
 	}
 	if c.member.hasContact {
