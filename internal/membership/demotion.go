@@ -196,6 +196,7 @@ func (d *draft) assignShards() []view.Shard {
 	}) != nil
 	var dead []view.MemberID
 	var demotedID view.MemberID
+	var replaying []int
 	for index := range d.Members {
 		member := &d.Members[index]
 		if member.Stage != replicated.StageAlive {
@@ -206,14 +207,23 @@ func (d *draft) assignShards() []view.Shard {
 		if member.HasPredecessor() && member.JoinVersion == d.Version {
 			inheritShards(previous, &member.Predecessor.Member, d.Epoch)
 		}
-		if member.HasPredecessor() && !slices.ContainsFunc(previous, func(shard view.Shard) bool { return shard.Owner == member.ID }) {
-			members[index].Draining = true // its replay may need all of its memory
+		if member.HasPredecessor() && !members[index].Draining &&
+			!slices.ContainsFunc(previous, func(shard view.Shard) bool { return shard.Owner == member.ID }) {
+			members[index].Draining, replaying = true, append(replaying, index) // its replay may need all of its memory
 		}
 		switch d.Epoch {
 		case member.DemotedEpoch:
 			demotedID = member.ID
 		case member.PromotedEpoch:
 			reassignShards(previous, &members[index])
+		}
+	}
+	canOwn := func(member view.Member) bool {
+		return !member.Draining && !member.IsDemoted() && !slices.Contains(dead, member.ID)
+	}
+	if !slices.ContainsFunc(members, canOwn) { // They are still better owners than the members that leave.
+		for _, index := range replaying {
+			members[index].Draining = false
 		}
 	}
 	shards := view.AssignShards(previous, members, dead, d.Epoch)
