@@ -26,6 +26,7 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 			ClusterID:                   key.GetClusterID(),
 			Node:                        d.config.Node,
 			Name:                        d.config.Name,
+			Release:                     d.version,
 			Role:                        d.config.Role,
 			Rack:                        d.config.Rack,
 			Site:                        d.config.Site,

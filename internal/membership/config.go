@@ -33,6 +33,8 @@ type Config struct {
 	ClusterID string
 	Node      uint32
 	Name      string
+	// Release is the version of the program, for display.
+	Release string
 	// Role, Rack and Site are those of view.Member.
 	Role       view.Role
 	Rack, Site string
@@ -154,7 +156,7 @@ func (c *Config) Validate() error {
 
 func (c *Config) newJoinRequest() *joinRequest {
 	return &joinRequest{
-		Name: c.Name, Rack: c.Rack, Site: c.Site, CapBytes: c.CapBytes, FailureTimeout: c.FailureTimeout, Fence: c.Fence,
+		Name: c.Name, Release: c.Release, Rack: c.Rack, Site: c.Site, CapBytes: c.CapBytes, FailureTimeout: c.FailureTimeout, Fence: c.Fence,
 	}
 }
 

@@ -259,6 +259,6 @@ func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
 			Address: join.From.Address, CapBytes: join.Join.CapBytes, Role: join.Role, Rack: join.Join.Rack, Site: join.Join.Site,
 		},
 		FailureTimeout: join.Join.FailureTimeout, JoinVersion: d.Version, Fence: &join.Join.Fence,
-		IsReplaceable: join.Join.IsReplaceable, QuickRestartCount: c.countQuickRestarts(join.From.Node),
+		Release: join.Join.Release, IsReplaceable: join.Join.IsReplaceable, QuickRestartCount: c.countQuickRestarts(join.From.Node),
 	})
 }

@@ -101,7 +101,7 @@ func (c *coordinator) proposeNextChange() {
 	changesServers := changesView || len(next.Members) > 0 || d.PolicyPaused != current.PolicyPaused ||
 		d.RestartVersion != current.RestartVersion || !slices.Equal(d.Voters, current.Voters) ||
 		!slices.Equal(d.PreviousVoters, current.PreviousVoters)
-	next.Members = append(next.Members, c.workers.planChange(d)...)
+	next.Members = append(next.Members, c.workers.planChange(d, mayChangeView && d.getNextEpoch() <= view.MaxEpoch)...)
 	next.Departures, d.ExpiredVersion = d.departed, c.findExpiredVersion()
 	if !changesServers && len(next.Members)+len(next.Departures) == 0 && d.ExpiredVersion == current.ExpiredVersion {
 		return

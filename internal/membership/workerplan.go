@@ -18,7 +18,7 @@ const (
 	reservedServerCount = 64
 )
 
-// workerPlanner is the part of a coordinator that changes the worker table. Its changes use no epoch and move no shard,
+// workerPlanner is the part of a coordinator that changes the worker table. Its changes move no shard,
 // so they wait for no recovery and no other member. They have a rate limit of their own, which delays no server's change.
 type workerPlanner struct {
 	coordinator *coordinator
@@ -29,8 +29,9 @@ type workerPlanner struct {
 	resumeTime time.Duration
 }
 
-// planChange adds the due changes of workers to d, whose servers and epoch are final. It returns the modified records.
-func (p *workerPlanner) planChange(d *draft) []replicated.Record {
+// planChange adds the due changes of workers to d, whose servers and shards are final. It returns the modified records.
+// It raises the epoch only for the first worker, and once the exits of workers have used up the epoch's segments.
+func (p *workerPlanner) planChange(d *draft, mayRaiseEpoch bool) []replicated.Record {
 	c, current := p.coordinator, p.coordinator.getState()
 	if !c.hasRecentQuorum() {
 		p.resumeTime = c.now
@@ -39,20 +40,36 @@ func (p *workerPlanner) planChange(d *draft) []replicated.Record {
 		c.planSoon(p.minPlanTime)
 		return nil
 	}
+	afterExit := replicated.Header{WorkerVersion: d.WorkerVersion + 1, WorkerExitCount: d.WorkerExitCount + 1}
+	mayExit := mayRaiseEpoch || !afterExit.NeedsEpochForWorkers(&current.Header)
 	d.Workers = slices.Clone(d.Workers)
 	serverDepartureCount := len(d.departed)
 	c.planDisabledFences(d.Workers)
-	c.planRemovals(d, current.Workers)
-	p.planDrains(d)
+	if mayExit {
+		c.planRemovals(d, current.Workers)
+		p.planDrains(d)
+	}
 	c.planCaps(d.Workers)
 	p.planDemotions(d)
-	c.planSuccessions(d, view.RoleWorker)
-	p.planJoins(d)
+	if mayExit {
+		c.planSuccessions(d, view.RoleWorker)
+	}
+	if mayExit || d.WorkerVersion != 0 {
+		p.planJoins(d)
+	}
 	c.planIdleMembers(d, d.Workers)
+
+	modified := listModifiedRecords(current.Workers, d.Workers)
+	isSuccessor := func(worker replicated.Record) bool { return worker.JoinVersion == d.Version && worker.HasPredecessor() }
+	if len(d.departed) > serverDepartureCount || slices.ContainsFunc(modified, isSuccessor) {
+		d.WorkerExitCount++
+	}
 	if !haveSameView(d.Workers, current.Workers) {
 		d.WorkerVersion++
 	}
-	modified := listModifiedRecords(current.Workers, d.Workers)
+	if d.NeedsEpochForWorkers(&current.Header) && d.Epoch == current.Epoch {
+		d.Epoch = d.getNextEpoch()
+	}
 	if len(modified) > 0 || len(d.departed) > serverDepartureCount { // Each server receives the change, and each voter stores it.
 		interval := ScaleBoundedInterval(c.timing.heartbeat/2, d.CountMembers())
 		p.minPlanTime = p.limiter.reserveTime(c.now, interval, workerBurstCount)

@@ -33,6 +33,16 @@ func (c *invariantChecker) checkWorkers(previous, applied *replicated.State) {
 	if isChanged := !haveSameView(previous.Workers, applied.Workers); isChanged != (applied.WorkerVersion == previous.WorkerVersion+1) {
 		c.failf("the worker table went from version %d to %d; it has changed: %t", previous.WorkerVersion, applied.WorkerVersion, isChanged)
 	}
+	table, previousTable := applied.AdvanceView(&view.View{}, applied).Workers, previous.AdvanceView(&view.View{}, previous).Workers
+	hasExit := replicated.FindFirst(previous.Workers, func(worker *replicated.Record) bool {
+		current := applied.FindMember(worker.ID)
+		return current == nil || worker.HasPredecessor() && !current.HasPredecessor()
+	}) != nil
+	first, _ := (&view.View{Epoch: applied.Epoch, Workers: table}).GetClockRange()
+	previousFirst, previousEnd := (&view.View{Epoch: previous.Epoch, Workers: previousTable}).GetClockRange()
+	if first < previousFirst || (hasExit || previous.WorkerVersion == 0 && applied.WorkerVersion != 0) && first < previousEnd {
+		c.failf("the clock range went from %d to %d, then to %d; a worker has exited: %t", previousFirst, previousEnd, first, hasExit)
+	}
 	for index := range applied.Workers {
 		worker := &applied.Workers[index]
 		if p := c.processes[worker.Incarnation]; worker.DemotedEpoch > previous.WorkerVersion && p.serviceDeadline > c.readClock(p.host) {
@@ -46,6 +56,9 @@ func (c *invariantChecker) checkWorkerTable(p *simProcess, published *view.View)
 	state := p.machine.member.viewState
 	if len(published.Members) == 0 || published.Workers.Version() != state.WorkerVersion {
 		c.failf("node %d published %d servers and table version %d", p.host.node, len(published.Members), published.Workers.Version())
+	}
+	if exitCount := published.Workers.Diff(published.Workers).ExitCount; exitCount != state.WorkerExitCount {
+		c.failf("node %d published the exit count %d, expected %d", p.host.node, exitCount, state.WorkerExitCount)
 	}
 	if len(state.Workers) > smallClusterSize && p.host.node > 1 {
 		return
@@ -132,6 +145,18 @@ func TestWorkerLifecycleUsesNoEpoch(t *testing.T) {
 		s.requireLostNodes(workers[2])
 		s.requireEvents(s.getLastHost().process, firstEvent, "joined 1", "replaced 0", "left 0", "joined 1", "fenced 0")
 	})
+}
+
+func TestExitsOfWorkersShareAnEpochAndMoveNoShard(t *testing.T) {
+	s := startSimulator(t, simOptions{nodeCount: 4, workerCount: 1, voterCount: 3})
+	before := s.checks.latest
+	for range 2 * view.SegmentCount {
+		s.stopDaemon(s.getLastHost())
+		s.measureJoin(s.getLastHost())
+	}
+	if s.requireEpoch(before.Epoch + 2); !slices.Equal(s.checks.latest.Shards, before.Shards) {
+		s.failf("shards have moved")
+	}
 }
 
 func TestSilentWorkersAreDemotedTogetherAndReturn(t *testing.T) {
@@ -325,7 +350,7 @@ func TestFleet(t *testing.T) {
 	}
 	s.waitUntilHealthy(time.Minute)
 	s.runFor(2 * DefaultFailureTimeout)
-	epoch, startTime := s.checks.latest.Epoch, s.now
+	epoch, startTime := s.checks.latest.Epoch+1, s.now // The first worker needs an epoch.
 	s.startStoppedHosts()
 	s.waitUntilHealthy(15 * time.Second)
 	t.Logf("%d workers joined in %v and %d changes", len(workers), s.now-startTime, s.checks.latest.WorkerVersion)

@@ -51,6 +51,8 @@ type Record struct {
 	JoinVersion    uint64        `json:"join_version"`
 	JoinEpoch      uint32        `json:"join_epoch,omitempty"`
 	Stage          stage         `json:"stage,omitempty"`
+	// Release is the version of the member's program, for display.
+	Release string `json:"release,omitempty"`
 	// IsIdle says that the member holds no lock and accepts no lease; see shutdown.go.
 	IsIdle bool `json:"idle,omitempty"`
 	// IsReplaceable says that the daemon can have a successor, for which the coordinator waits after its exit.
@@ -151,6 +153,8 @@ type Header struct {
 	Epoch   uint32 `json:"epoch"`
 	// WorkerVersion is the version of the worker table. It rises only with the changes that alter that table.
 	WorkerVersion uint32 `json:"worker_version,omitempty"`
+	// WorkerExitCount counts the changes that have removed or replaced a worker. See view.View.GetClockRange.
+	WorkerExitCount uint32 `json:"worker_exit_count,omitempty"`
 	// ExpiredVersion is the last version whose departures no rule needs any more; see MinDepartureCount.
 	ExpiredVersion uint64 `json:"expired_version,omitempty"`
 	// RestartVersion is the version of the first join after the whole cluster was down.
@@ -164,6 +168,14 @@ type Header struct {
 	// PreviousVoters is set from a change of Voters until the next change.
 	// Until that one commits, a voter may still act on the previous list.
 	PreviousVoters []Voter `json:"previous_voters,omitempty"`
+}
+
+// NeedsEpochForWorkers reports whether the worker table of h can follow that of previous only with a higher epoch.
+func (h *Header) NeedsEpochForWorkers(previous *Header) bool {
+	newTable := func(h *Header) view.WorkerTable {
+		return view.WorkerTable{}.Apply(view.WorkerDelta{Version: h.WorkerVersion, ExitCount: h.WorkerExitCount})
+	}
+	return newTable(h).NeedsEpoch(newTable(previous))
 }
 
 // HasRetired reports whether voterID was appointed and can no longer be part of a quorum.
@@ -349,13 +361,19 @@ func (s *State) AdvanceView(previous *view.View, previousState *State) *view.Vie
 
 // diffWorkers returns the delta from the worker table of previous to that of s.
 func (s *State) diffWorkers(previous *State) view.WorkerDelta {
-	delta := view.WorkerDelta{Version: s.WorkerVersion}
+	delta := view.WorkerDelta{Version: s.WorkerVersion, ExitCount: s.WorkerExitCount}
 	for before, after := previous.Workers, s.Workers; len(before)+len(after) > 0; {
 		switch {
 		case len(before) > 0 && len(after) > 0 && before[0].HasSameView(&after[0]):
 			before, after = before[1:], after[1:]
 		case len(after) == 0 || len(before) > 0 && before[0].ID <= after[0].ID:
-			delta.Removed, before = append(delta.Removed, before[0].ID, before[0].Predecessor.ID), before[1:]
+			if before[0].HasPredecessor() { // Updated has it again if it stays.
+				delta.Removed = append(delta.Removed, before[0].Predecessor.ID)
+			}
+			if len(after) == 0 || before[0].ID != after[0].ID {
+				delta.Removed = append(delta.Removed, before[0].ID)
+			}
+			before = before[1:]
 		default:
 			delta.Updated, after = append(delta.Updated, ListViewMembers(after[:1])...), after[1:]
 		}
