@@ -145,12 +145,16 @@ func TestAlternatingUsersWithStaleReports(t *testing.T) {
 func TestBinaryNamesSettleWithStaleReports(t *testing.T) {
 	skipUnderRaceDetector(t)
 	knownissue.ExpectFailure(t, "migrations a second remain")
-	s := newSetup(workload.StaleReports, workload.Binary, 6, 30_000)
-	s.Seed = 11
-	c := startLoadedCluster(t, s)
-	c.runFor(80 * time.Second)
-	if _, last := c.getMigrationRates(); last > float64(s.NodeCount) {
-		t.Errorf("%.1f migrations a second remain, expected at most %d", last, s.NodeCount)
+	// About one seed in 16 shows the issue, and any change of a message's length selects others.
+	for seed := uint64(10); seed < 74; seed++ {
+		s := newSetup(workload.StaleReports, workload.Binary, 6, 30_000)
+		s.Seed = seed
+		c := startLoadedCluster(t, s)
+		c.runFor(80 * time.Second)
+		if _, last := c.getMigrationRates(); last > float64(s.NodeCount) {
+			t.Errorf("seed %d: %.1f migrations a second remain, expected at most %d", seed, last, s.NodeCount)
+			return
+		}
 	}
 }
 
