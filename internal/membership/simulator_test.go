@@ -93,7 +93,8 @@ type simHost struct {
 	isOff      bool
 	process    *simProcess
 	// processes lists every incarnation so far.
-	processes []*simProcess
+	processes  []*simProcess
+	rack, site string
 	// productUUID is empty on the original hardware.
 	productUUID string
 	bootCount   int
@@ -388,7 +389,7 @@ func (s *simulator) newConfig(p *simProcess) Config {
 	}
 	config.HasRebooted = len(host.processes) > 0 && host.processes[len(host.processes)-1].hasRebooted
 	config.Host = store.Host{BootID: fmt.Sprint(host.bootCount), ProductUUID: cmp.Or(host.productUUID, "original")}
-	config.HasQuorumFile = s.hasQuorumFile
+	config.HasQuorumFile, config.Rack, config.Site = s.hasQuorumFile, host.rack, host.site
 	config.DisablesDemotion, config.FailureTimeout = s.disablesDemotion, s.failureTimeout
 	for _, seed := range s.hosts[:min(len(s.hosts), simSeedCount)] {
 		config.Seeds = append(config.Seeds, seed.address)

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -85,7 +84,7 @@ func (c *coordinator) planVoters(d *draft) {
 			c.voterContacts[v.ID] = voterContact{time: c.now}
 		}
 		if member := d.FindNode(v.Node); member != nil && member.Stage == replicated.StageAlive {
-			d.Voters[index].Address = member.Address
+			d.Voters[index].Address, d.Voters[index].Rack, d.Voters[index].Site = member.Address, member.Rack, member.Site
 		}
 	}
 	if len(d.PreviousVoters) > 0 {
@@ -122,7 +121,7 @@ func (c *coordinator) planVoters(d *draft) {
 	}
 	if isOverfull {
 		c.removeVoter(d, append(draining, voters...)[0])
-	} else if !c.addVoter(d, candidates, len(draining) > 0) {
+	} else if !c.addVoter(d, candidates, draining) {
 		if leaving := replicated.FindFirst(draining, func(v *replicated.Voter) bool {
 			return c.mustShrinkFor(d, *v)
 		}); leaving != nil {
@@ -166,30 +165,13 @@ func (c *coordinator) removeVoter(d *draft, removed replicated.Voter) {
 	}
 }
 
-// orderForRemoval returns the substitutes before the configured voters. Among
-// equals the coordinator is last, because its removal causes an election.
-func (c *coordinator) orderForRemoval(d *draft) []replicated.Voter {
-	getRank := func(v replicated.Voter) (rank int) {
-		if d.IsConfiguredVoter(v.Node) {
-			rank = 2
-		}
-		if v.ID == c.replica.id {
-			rank++
-		}
-		return rank
-	}
-	return slices.SortedStableFunc(slices.Values(d.Voters), func(a, b replicated.Voter) int {
-		return getRank(a) - getRank(b)
-	})
-}
-
 // listCandidates returns the members that can become voters. If isGroupFull,
-// those are the configured voters that are due to take their vote back.
+// those are the ones that are due to replace a voter with a higher voterCost.
 func (c *coordinator) listCandidates(d *draft, isGroupFull bool) (candidates []*replicated.Record) {
 	for index := range d.Members {
 		member := &d.Members[index]
 		s := c.sessions[member.ID]
-		if isGroupFull && !d.IsConfiguredVoter(member.Node) || s == nil || !s.isRenewing(c.now, member.FailureTimeout) {
+		if isGroupFull && !d.isBetterVoter(member) || s == nil || !s.isRenewing(c.now, member.FailureTimeout) {
 			continue
 		}
 		minUptime := member.FailureTimeout
@@ -223,20 +205,23 @@ func checkVoterRemoval(s *replicated.State, node uint32) error {
 	return nil
 }
 
-func (c *coordinator) addVoter(d *draft, candidates []*replicated.Record, isReplacement bool) bool {
+func (c *coordinator) addVoter(d *draft, candidates []*replicated.Record, draining []replicated.Voter) bool {
 	// Two voters stop at either one's failure, so they are only a step toward three.
-	if len(candidates) == 0 || len(d.Voters) == 1 && len(candidates) == 1 && !isReplacement {
+	if len(candidates) == 0 || len(d.Voters) == 1 && len(candidates) == 1 && len(draining) == 0 {
 		return false
 	}
 	hasFailedRecently := func(member *replicated.Record) bool { return d.FindLastDeparture(member.Node).History != nil }
 	if reliable := slices.DeleteFunc(slices.Clone(candidates), hasFailedRecently); len(reliable) > 0 {
 		candidates = reliable
 	}
-	chosen := slices.MinFunc(candidates, func(a, b *replicated.Record) int { return cmp.Compare(a.Node, b.Node) })
-	d.PreviousVoters = d.Voters
-	d.Voters = append(slices.Clone(d.Voters), replicated.Voter{
-		Peer: chosen.GetPeer(), ID: replicated.NewVoterID(d.Version, uint32(c.term)), Incarnation: chosen.Incarnation,
-	})
+	var replacedNode uint32
+	if len(draining) > 0 {
+		replacedNode = draining[0].Node
+	}
+	chosen := d.selectVoter(candidates, replacedNode)
+	added := newCandidate(chosen)
+	added.ID, added.Incarnation = replicated.NewVoterID(d.Version, uint32(c.term)), chosen.Incarnation
+	d.PreviousVoters, d.Voters = d.Voters, append(slices.Clone(d.Voters), added)
 	return true
 }
 

@@ -88,22 +88,27 @@ func (n *Node) computeMastery(bytes int64) int64 {
 	return scale(n.MasteredBytes+bytes, 1e9/float64(n.CapBytes))
 }
 
+// MaxOfferFill is the fill up to which a node can take groups without refusing its clients' requests.
+const MaxOfferFill = 975
+
 // AcceptsFromFullerNode reports whether the node takes a group from a source that sheds
 // at sourceFill, even above its own limits. Both metrics are current, and the
 // margin keeps the group from returning.
 func (n *Node) AcceptsFromFullerNode(bytes, sourceFill int64) bool {
-	const marginFill, maxFill = 15, 975
+	const marginFill = 15
 	fill := n.GetFill() + 1000*bytes/n.Watermarks.Admission
-	return !n.IsDraining && fill <= min(sourceFill-marginFill, maxFill)
+	return !n.IsDraining && fill <= min(sourceFill-marginFill, MaxOfferFill)
 }
 
 // AcceptsMigration is the target's veto on a group of the given size. metric is
-// Shedding.Metric for TriggerMemory and TriggerBalance, the group's rate for TriggerLoad,
+// Shedding.Metric for TriggerMemory, TriggerDrain and TriggerBalance, the group's rate for TriggerLoad,
 // and the RunState for TriggerAffinity.
 func (n *Node) AcceptsMigration(trigger Trigger, bytes, metric int64) bool {
 	switch {
 	case n.IsDraining, n.IsRemote && (trigger == TriggerBalance || trigger == TriggerLoad):
 		return false
+	case trigger == TriggerDrain && metric != 0:
+		return 1000*(n.UsedBytes+bytes) <= metric*n.Watermarks.Admission
 	case trigger == TriggerDrain:
 		return n.UsedBytes+bytes <= n.Watermarks.Rebuild
 	case trigger == TriggerOperator:
@@ -149,7 +154,8 @@ type Shedding struct {
 	// RejectsAffinity is set if the node is too full to accept a group for affinity.
 	RejectsAffinity bool
 	// Metric goes with each offer: the source's fill for TriggerMemory, and for
-	// TriggerBalance the highest mastery that the target may reach.
+	// TriggerBalance the highest mastery that the target may reach. For TriggerDrain it is
+	// the highest fill that the target may reach, or zero if the group may use the reserve.
 	Metric int64
 }
 

@@ -41,6 +41,8 @@ const (
 	busyBurstTime = 8 * time.Millisecond
 	// progressTimeout is how long after its last move a node still asks for backpressure.
 	progressTimeout = 100 * time.Millisecond
+	// drainFillTimeout is how long a drain tries to keep its targets from refusing requests.
+	drainFillTimeout = 200 * time.Millisecond
 	// capPerGrowthStep gives the growth at which the node decides again without waiting for housekeeping.
 	capPerGrowthStep = 256
 )
@@ -130,7 +132,11 @@ func (r *Rebalancer) updateShedding() {
 	switch {
 	case r.master.Counters.GroupCount == 0:
 	case r.IsDraining:
-		next = placement.Shedding{Trigger: placement.TriggerDrain, ExcessBytes: r.CapBytes}
+		next = placement.Shedding{Trigger: placement.TriggerDrain, ExcessBytes: r.CapBytes, Metric: placement.MaxOfferFill}
+		// Once no target has room below its admission watermark, the rest of the drain uses the reserve.
+		if shedding.Trigger == placement.TriggerDrain && (shedding.Metric == 0 || r.Now-shedding.progressAt >= drainFillTimeout) {
+			next.Metric = 0
+		}
 	case r.isRemastering():
 		next = self.DecideShedding(shedding.Shedding)
 		if next.Trigger == placement.TriggerNone && r.hasRebalanceRequest() {

@@ -113,6 +113,9 @@ type Voter struct {
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	// IsStopped is set from an orderly stop of the daemon until it joins again. Its silence is no failure.
 	IsStopped bool `json:"stopped,omitempty"`
+	// Rack and Site are those of the node's last member.
+	Rack string `json:"rack,omitempty"`
+	Site string `json:"site,omitempty"`
 }
 
 // NewVoterID returns the ID of the voter that the given state version appoints.
