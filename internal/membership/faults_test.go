@@ -93,6 +93,11 @@ func runRandomFaults(t *testing.T, seed uint64, isFromOneVoter bool, extraFaults
 	}
 	f := &faultInjector{simulator: newSimulator(t, options)}
 	f.observeSend = f.injectDiskRollback
+	for _, host := range f.hosts {
+		if seed >= firstQuorumFileSeed {
+			host.rack = fmt.Sprint((host.node - 1) / 3)
+		}
+	}
 	f.startStoppedHosts()
 
 	// Each seed has its own mix of faults, since a uniform mix rarely repeats one fault.

@@ -12,7 +12,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
-// The seeds of runRandomFaults from firstQuorumFileSeed on have a quorum file.
+// The seeds of runRandomFaults from firstQuorumFileSeed on have a quorum file and racks.
 const firstQuorumFileSeed = 1 << 40
 
 // simQuorumFile is the shared storage. No access finishes before resumeTime, and none succeeds before repairTime.
