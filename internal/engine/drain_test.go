@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -21,7 +20,7 @@ func TestDrainUsesTheReserveOnlyIfNoTargetHasRoom(t *testing.T) {
 		}
 		c.runFor(time.Second)
 		for _, e := range c.engines[1:][:fullCount] {
-			e.SetExternalBytes(e.node.Memory.Admission*placement.MaxOfferFill/1000 - e.node.Memory.GetUsedBytes())
+			e.SetExternalBytes(e.node.Memory.Admission*95/100 - e.node.Memory.GetUsedBytes())
 		}
 		c.setDraining(0, true)
 		c.runFor(time.Second)

@@ -31,11 +31,11 @@ func (s *simulator) requireDrainingCount(expectedCount int) {
 
 func TestDrainWaitsUntilTheOtherServersHaveTheMemory(t *testing.T) {
 	runSeeds(t, simOptions{nodeCount: 16, voterCount: 3}, func(s *simulator) {
-		s.reportUsage(50)
+		s.reportUsage(48)
 		for _, host := range s.hosts[8:] {
 			s.step(host.process, (*Machine).Drain)
 		}
-		s.requireDrainingCount(4) // Twelve servers admit 73% of their caps, and would use 67%.
+		s.requireDrainingCount(4) // Twelve servers admit 73% of their caps, and would use 64%.
 		status := s.findCoordinator().process.machine.GetStatus()
 		waiting := slices.DeleteFunc(status.Nodes, func(node wire.NodeStatus) bool { return !strings.Contains(node.Error, "drain waits") })
 		if len(waiting) != 4 {
@@ -44,7 +44,7 @@ func TestDrainWaitsUntilTheOtherServersHaveTheMemory(t *testing.T) {
 		s.step(s.hosts[waiting[0].Node-1].process, (*Machine).ForceDrain)
 		s.step(s.hosts[waiting[1].Node-1].process, (*Machine).Stop)
 		s.requireDrainingCount(6)
-		s.reportUsage(30)
+		s.reportUsage(25)
 		s.requireDrainingCount(8)
 	})
 }

@@ -9,10 +9,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
-// drainFillPercent of their admission watermarks is what the remaining servers may use after a drain.
-// The rest covers uneven mastery, the directory entries that move too, and the age of the load reports.
-const drainFillPercent = 95
-
 // findDrainWaitCondition returns why the servers that d leaves in service could not take the groups of candidate
 // beside those of the draining and dead members without refusing requests, or "".
 func (c *coordinator) findDrainWaitCondition(d *draft, candidate *replicated.Record) string {
@@ -41,7 +37,7 @@ func (c *coordinator) findDrainWaitCondition(d *draft, candidate *replicated.Rec
 		if admissionBytes[member.CapBytes] == 0 {
 			admissionBytes[member.CapBytes] = placement.ComputeWatermarks(member.CapBytes, remaining).Admission
 		}
-		limitBytes += admissionBytes[member.CapBytes] / 100 * drainFillPercent
+		limitBytes += admissionBytes[member.CapBytes] / 100 * placement.MeanDrainPercent
 	}
 	if neededBytes <= limitBytes {
 		return ""

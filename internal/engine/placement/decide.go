@@ -88,16 +88,13 @@ func (n *Node) computeMastery(bytes int64) int64 {
 	return scale(n.MasteredBytes+bytes, 1e9/float64(n.CapBytes))
 }
 
-// MaxOfferFill is the fill up to which a node can take groups without refusing its clients' requests.
-const MaxOfferFill = 975
-
 // AcceptsFromFullerNode reports whether the node takes a group from a source that sheds
 // at sourceFill, even above its own limits. Both metrics are current, and the
 // margin keeps the group from returning.
 func (n *Node) AcceptsFromFullerNode(bytes, sourceFill int64) bool {
-	const marginFill = 15
+	const marginFill, maxFill = 15, 975
 	fill := n.GetFill() + 1000*bytes/n.Watermarks.Admission
-	return !n.IsDraining && fill <= min(sourceFill-marginFill, MaxOfferFill)
+	return !n.IsDraining && fill <= min(sourceFill-marginFill, maxFill)
 }
 
 // AcceptsMigration is the target's veto on a group of the given size. metric is

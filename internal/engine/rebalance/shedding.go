@@ -132,10 +132,10 @@ func (r *Rebalancer) updateShedding() {
 	switch {
 	case r.master.Counters.GroupCount == 0:
 	case r.IsDraining:
-		next = placement.Shedding{Trigger: placement.TriggerDrain, ExcessBytes: r.CapBytes, Metric: placement.MaxOfferFill}
+		next = placement.Shedding{Trigger: placement.TriggerDrain, ExcessBytes: r.CapBytes}
 		// Once no target has room below its admission watermark, the rest of the drain uses the reserve.
-		if shedding.Trigger == placement.TriggerDrain && (shedding.Metric == 0 || r.Now-shedding.progressAt >= drainFillTimeout) {
-			next.Metric = 0
+		if shedding.Trigger != placement.TriggerDrain || shedding.Metric != 0 && r.Now-shedding.progressAt < drainFillTimeout {
+			next.Metric = placement.ComputeDrainFill(r.CapBytes, r.View.Members)
 		}
 	case r.isRemastering():
 		next = self.DecideShedding(shedding.Shedding)
