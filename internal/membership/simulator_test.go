@@ -93,8 +93,7 @@ type simHost struct {
 	isOff      bool
 	process    *simProcess
 	// processes lists every incarnation so far.
-	processes  []*simProcess
-	rack, site string
+	processes []*simProcess
 	// productUUID is empty on the original hardware.
 	productUUID string
 	bootCount   int
@@ -389,7 +388,7 @@ func (s *simulator) newConfig(p *simProcess) Config {
 	}
 	config.HasRebooted = len(host.processes) > 0 && host.processes[len(host.processes)-1].hasRebooted
 	config.Host = store.Host{BootID: fmt.Sprint(host.bootCount), ProductUUID: cmp.Or(host.productUUID, "original")}
-	config.HasQuorumFile, config.Rack, config.Site = s.hasQuorumFile, host.rack, host.site
+	config.HasQuorumFile = s.hasQuorumFile
 	config.DisablesDemotion, config.FailureTimeout = s.disablesDemotion, s.failureTimeout
 	for _, seed := range s.hosts[:min(len(s.hosts), simSeedCount)] {
 		config.Seeds = append(config.Seeds, seed.address)

@@ -248,6 +248,19 @@ func TestRules(t *testing.T) {
 	}
 }
 
+// A rack returns during an election, and its connections to the new coordinator take 2.5 s.
+func TestNewCoordinatorHasTimeToServeManyLateMembers(t *testing.T) {
+	c := newTestCluster(12, 3)
+	c.isCut = func(first, second uint32) bool {
+		return first > 7 && (c.now < 5*time.Second || second == 2 && c.now < 7500*time.Millisecond)
+	}
+	c.runFor(5 * time.Second)
+	c.electCoordinator(2)
+	if c.runFor(time.Minute); len(c.deathTimes) != 0 || c.handoverCount != 0 {
+		t.Errorf("deaths %v and %d handovers, expected none", c.deathTimes, c.handoverCount)
+	}
+}
+
 func TestFourLinksWithoutLockTrafficAreJudgedInTime(t *testing.T) {
 	// Of the promised 30 s, the reports take 7 s and a fence by lease takes 6 s.
 	const verdictLimit = 17 * time.Second

@@ -63,11 +63,12 @@ func (m *memberState) getOutageEnd() time.Duration {
 	return max(m.outageEnd, m.pendingOutageEnd)
 }
 
-// isReturning reports whether the suspect m may still be reconnecting after an outage. While others of its group
-// get through to the coordinator, an election would only make all of them start again.
+// isReturning reports whether the suspect m may still be reconnecting, after an outage or with many others after an
+// election. Another election would only make all of them start again.
 func (d *Detector) isReturning(m *memberState) bool {
 	outageEnd := m.getOutageEnd()
-	return d.quorumTime < outageEnd || d.quorumTime < min(d.returnDeadline, outageEnd+d.timing.timeout)
+	return d.quorumTime < outageEnd || d.quorumTime < min(d.returnDeadline, outageEnd+d.timing.timeout) ||
+		m.isLateWithOthers && d.quorumTime < d.timing.timeout/2
 }
 
 // excludeOutages returns the part of each of results, from the Prober on node, that follows the last outages of that
