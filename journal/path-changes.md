@@ -14,7 +14,8 @@ no Loftlock process can refuse, so only detection remains. It must not fail the 
 | Poll in `run`, and kill the command | Not built. A publisher's switch of a link would kill every render that reads through it, and every job would add lookups on the file server |
 | **Compare the path in `Valid` and at the release** | Chosen |
 
-A retargeted link is always reported, since another holder of the new target may have come and gone. A rename is reported only beside a conflicting
+A retargeted link is reported even without another holder, since one may have come and gone. The first version did so for every link, and
+failed a publisher that switches `current` under its lock on `current`. So that one case fails the release only beside a holder of the new target. A rename is reported only beside a conflicting
 holder, which must have been there before the rename. Both sides look: one for the inode that has arrived, and one for the path to which the kernel says
 that its pinned file has moved. So the first to release finds the other.
 

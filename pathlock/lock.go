@@ -238,7 +238,7 @@ func (l *Lock) modifyValues(modify func(*loftlock.Lock) error) error {
 
 // Unlock writes the file's cached changes to a network file system, and then
 // releases the lock like [loftlock.Lock.Unlock], even if writing has failed.
-// Its error includes that of [Lock.CheckPath].
+// Its error includes that of [Lock.CheckPath], unless a writer's path is itself a link whose new target has no other holder.
 func (l *Lock) Unlock(ctx context.Context) error {
 	var flushErr error
 	l.mutex.Lock()
@@ -253,7 +253,7 @@ func (l *Lock) Unlock(ctx context.Context) error {
 			flushErr = errors.Join(flushErr, flush())
 		}
 	}
-	pathErr := l.CheckPath(ctx)
+	pathErr := l.checkPath(ctx, true)
 	heldLocks.Delete(weak.Make(l))
 	l.watch.mutex.Lock()
 	l.pin.release()

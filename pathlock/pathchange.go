@@ -1,6 +1,7 @@
 package pathlock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,9 @@ const (
 type pathWatch struct {
 	// typedPath is absolute, and destination is where it led, as far as that is outside skippedMounts.
 	typedPath, destination string
-	skippedMounts          []*mountinfo.Info
+	// directoryDestination is the same for the directory of typedPath.
+	directoryDestination string
+	skippedMounts        []*mountinfo.Info
 
 	mutex sync.Mutex
 	// clearedNames had no other holder. Later callers conflict with the lock's own names.
@@ -64,33 +67,61 @@ func (l *Lock) startWatch(typedPath string) {
 		}
 	}
 	if len(w.skippedMounts) > 0 {
-		if components, _, err := walkPath(w.typedPath, w.skippedMounts); err == nil {
-			w.destination = joinComponents(components)
-		}
+		w.destination = cmp.Or(w.followPath(w.typedPath), w.destination)
+	}
+	if w.directoryDestination = path.Dir(w.destination); w.destination != path.Clean(w.typedPath) {
+		w.directoryDestination = w.followDirectory()
 	}
 	heldLocks.Store(weak.Make(l), nil)
 	runtime.AddCleanup(l, func(key weak.Pointer[Lock]) { heldLocks.Delete(key) }, weak.Make(l))
 }
 
+// followPath returns where filePath leads, or "".
+func (w *pathWatch) followPath(filePath string) string {
+	components, _, err := walkPath(filePath, w.skippedMounts)
+	if err != nil {
+		return ""
+	}
+	return joinComponents(components)
+}
+
+func (w *pathWatch) followDirectory() string {
+	directory, _ := path.Split(strings.TrimRight(w.typedPath, "/"))
+	return w.followPath("/" + directory)
+}
+
 // CheckPath returns an error that wraps [ErrPathChanged] if a symbolic link in the lock's path leads elsewhere, or if a
-// rename has put the file under another holder's lock too. That result is final. CheckPath calls lstat on each component
+// rename has put the file under another holder's lock too. CheckPath calls lstat on each component
 // outside Loftlock mounts. After a rename it also asks the daemon, for at most 1 s.
-func (l *Lock) CheckPath(ctx context.Context) error {
+func (l *Lock) CheckPath(ctx context.Context) error { return l.checkPath(ctx, false) }
+
+// errLinkSwitched is the only result that is not final. Switching a link under its own exclusive lock is a way to publish.
+var errLinkSwitched = fmt.Errorf("%w: its last component is a symbolic link with a new target", ErrPathChanged)
+
+func (l *Lock) checkPath(ctx context.Context, isRelease bool) error {
 	w := &l.watch
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.err == nil && l.locks[0].Valid() {
-		w.err = l.findPathChange(ctx)
+	if w.err != nil || !l.locks[0].Valid() {
+		return w.err
 	}
-	return w.err
+	err := l.findPathChange(ctx)
+	if !errors.Is(err, errLinkSwitched) {
+		w.err = err
+	} else if isRelease {
+		return nil
+	}
+	return err
 }
 
 func (l *Lock) findPathChange(ctx context.Context) error {
 	w, r := &l.watch, l.resolution
 	var components []string
 	var inodes []inode
+	isSameDirectory := false
 	if err := callStorage(ctx, func() (err error) {
 		components, inodes, err = walkPath(w.typedPath, w.skippedMounts)
+		isSameDirectory = joinComponents(components) == w.destination || w.followDirectory() == w.directoryDestination
 		return err
 	}); err != nil {
 		return nil //nolint:nilerr // The holder cannot use the path either.
@@ -100,6 +131,14 @@ func (l *Lock) findPathChange(ctx context.Context) error {
 		isHeld := slices.ContainsFunc(r.Names, func(name Name) bool { return name.Name == current })
 		if isHeld || !exists && current == path.Clean(w.typedPath) { // The link is only removed.
 			return nil
+		}
+		isSwitch := isSameDirectory && l.isWriter
+		if isSwitch && exists && inodes[len(inodes)-1].device == r.deepest.device {
+			holder, _ := l.findOtherHolder(ctx, r.getInodeName(inodes[len(inodes)-1])) // A silent daemon shows none.
+			isSwitch = holder == nil
+		}
+		if isSwitch {
+			return errLinkSwitched
 		}
 		return fmt.Errorf("%w: %q leads to %q instead of %q", ErrPathChanged, w.typedPath, current, w.destination)
 	}
@@ -129,12 +168,16 @@ func (l *Lock) listUnheldNames(inodes []inode, exists bool) (names []Name) {
 		if r.exists && file.device == r.file.device && file.number == r.file.number {
 			return nil
 		}
-		names = append(names, Name{Lockspace: r.volume.lockspace, Name: fmt.Sprintf("%sflock/%d", r.volume.prefix, file.number)})
+		names = append(names, r.getInodeName(file))
 	}
 	if moved := l.pin.readPath(); r.exists && moved != r.Path && moved != "" && containsPath(r.volume.mount, moved) {
 		names = append(names, Name{Lockspace: r.volume.lockspace, Name: r.volume.getPathName(r.volume.trees[0], moved)})
 	}
 	return names
+}
+
+func (r *Resolution) getInodeName(file inode) Name {
+	return Name{Lockspace: r.volume.lockspace, Name: fmt.Sprintf("%sflock/%d", r.volume.prefix, file.number)}
 }
 
 // findOtherHolder returns a conflicting holder of name that is neither this client nor an enclosing `loftlock run`, or nil.

@@ -19,6 +19,7 @@ func TestPathChanges(t *testing.T) {
 	for name, test := range map[string]func(*fixture){
 		"FileIsMovedToLockedPath":  testFileIsMovedToLockedPath,
 		"SymbolicLinkIsRetargeted": testSymbolicLinkIsRetargeted,
+		"LockedLinkIsSwitched":     testLockedLinkIsSwitched,
 		"CoveredChanges":           testCoveredChanges,
 		"WaiterForNewPath":         testWaiterForNewPath,
 		"Run":                      testRunReportsPathChange,
@@ -53,6 +54,25 @@ func testSymbolicLinkIsRetargeted(f *fixture) {
 	f.requireSuccess(os.Remove("current"), existing.CheckPath(f.ctx), os.Symlink("b", "current"))
 	f.expectPathChange(existing)
 	f.expectPathChange(missing)
+}
+
+func testLockedLinkIsSwitched(f *fixture) {
+	switchLink := func(target string) error { return errors.Join(os.Remove("current"), os.Symlink(target, "current")) }
+	publisher := f.holdPath("current", loftlock.EX)
+	if f.requireSuccess(switchLink("b")); publisher.Valid() {
+		f.Error("the lock is valid for the new target")
+	}
+	f.requireSuccess(publisher.Unlock(f.ctx))
+	reader := f.holdPath("current", loftlock.PR)
+	f.requireSuccess(switchLink("a"))
+	f.expectPathChange(reader)
+
+	publisher = f.holdPath("current", loftlock.EX)
+	other, err := pathlock.Acquire(f.ctx, f.second, loftlock.File{Path: "b"}, loftlock.Write, loftlock.EX)
+	f.requireSuccess(err, switchLink("b"))
+	clustertest.WaitUntil(f.T, "the lock finds the other holder", func() bool { return strings.Contains(fmt.Sprint(publisher.CheckPath(f.ctx)), "leads to") })
+	f.expectPathChange(publisher)
+	f.requireSuccess(other.Unlock(f.ctx))
 }
 
 func testCoveredChanges(f *fixture) {
@@ -92,6 +112,7 @@ func testWaiterForNewPath(f *fixture) {
 func testRunReportsPathChange(f *fixture) {
 	for script, expectedCode := range map[string]int{
 		`"$0" run a/missing "$0" run b/comp mv b/comp a/missing`: 0,
+		`"$0" run current ln -sfn b current`:                     0,
 		`"$0" run latest/comp ln -sfn b latest`:                  76,
 	} {
 		command := exec.CommandContext(f.ctx, "sh", "-c", script, f.binaryPath)

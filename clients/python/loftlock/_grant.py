@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import math
 import time
 from collections.abc import Callable, Coroutine
@@ -161,9 +162,9 @@ class Grant:
     def _find_path_change(self) -> str:
         if not (watch := self._watch) or not self._has_lease():
             return ""
-        if names := watch.list_unheld_names():
+        if names := watch.list_unheld_names(self.mode.covers(Mode.CW)):
             run_steps(self._check_other_holders(watch, names))
-        return watch.change
+        return watch.change or watch.link_switch
 
     def _check_other_holders(self, watch: PathWatch, names: list[ResourceName]) -> Steps[None]:
         with mutex:
@@ -179,10 +180,11 @@ class Grant:
     def _check_path_before_release(self, may_wait: bool) -> Steps[str]:
         if not (watch := self._watch):
             return ""
+        list_names = functools.partial(watch.list_unheld_names, self.mode.covers(Mode.CW))
         if watch.may_block and self._has_lease():
-            names = yield self._options.create_call(watch.list_unheld_names, is_shielded=True)
+            names = yield self._options.create_call(list_names, is_shielded=True)
         else:
-            names = [] if watch.may_block else watch.list_unheld_names()
+            names = [] if watch.may_block else list_names()
         if names and may_wait and self._has_lease():
             yield from self._check_other_holders(watch, names)
         return watch.change

@@ -48,6 +48,7 @@ class Resolution:
         "destination",
         "directory",
         "directory_change_time",
+        "directory_destination",
         "file",
         "is_opaque",
         "names",
@@ -65,6 +66,7 @@ class Resolution:
         self.path = path  # absolute, without symbolic links
         # The absolute path as given, and where it led outside Loftlock mounts. A lock has them.
         self.typed_path = self.destination = path
+        self.directory_destination = b""  # the same for the directory of `typed_path`
         self.path_names: list[ResourceName] = []  # the name of `path` in each tree of `volume`
         self.common_names: list[ResourceName] = []  # a valid value block needs theirs
         self.directory = b""  # the nearest existing one above `path`
@@ -242,6 +244,15 @@ def _record_destination(resolution: Resolution, path: bytes) -> None:
         resolution.typed_path = path
     if skipped := list_loftlock_mountpoints(resolution.volume):
         resolution.destination = follow_path(resolution.typed_path, skipped)[0]
+    if resolution.destination == clean_path(resolution.typed_path):
+        resolution.directory_destination = os.path.dirname(resolution.destination)
+    else:
+        resolution.directory_destination = follow_directory(resolution.typed_path, skipped)
+
+
+def follow_directory(path: bytes, skipped: frozenset[bytes]) -> bytes:
+    """Return where the directory of `path` leads; see follow_path."""
+    return follow_path(b"/" + os.path.dirname(path.rstrip(b"/")), skipped)[0]
 
 
 def list_loftlock_mountpoints(volume: Volume) -> frozenset[bytes]:

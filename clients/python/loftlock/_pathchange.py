@@ -11,7 +11,13 @@ from ._client import ENCLOSING_VARIABLE, create_locks_command, request_admin
 from ._connection import Connection
 from ._errors import ConnectionClosedError, UnavailableError
 from ._interrupts import reraise_interrupt
-from ._path import Resolution, ResourceName, follow_path, list_loftlock_mountpoints
+from ._path import (
+    Resolution,
+    ResourceName,
+    follow_directory,
+    follow_path,
+    list_loftlock_mountpoints,
+)
 from ._request import Request
 from ._resource import Kind, Mode, clean_path
 from ._steps import Steps, Wait
@@ -26,6 +32,9 @@ class PathWatch:
 
     def __init__(self, resolution: Resolution, kind: Kind) -> None:
         self.change = ""  # describes the first change, which is final
+        # Describes a new target of the path's last component, which is no error at a writer's
+        # release: switching a link under its own lock is a way to publish.
+        self.link_switch = ""
         volume = resolution.volume
         self.may_block = volume.may_block() and not volume.loftlock_mountpoint
         self._resolution = resolution
@@ -34,24 +43,34 @@ class PathWatch:
         # These had no other holder. Later callers conflict with the lock's own names.
         self._cleared_names: set[ResourceName] = set()
 
-    def list_unheld_names(self) -> list[ResourceName]:
+    def list_unheld_names(self, is_writer: bool) -> list[ResourceName]:
         """Set `change` for a link that leads elsewhere. Return the names to pass to a query.
 
         They are those of another file that is now at the path, and of the locked file's new path.
         """
         resolution, volume = self._resolution, self._resolution.volume
         typed_path, destination = resolution.typed_path, resolution.destination
+        skipped, self.link_switch = list_loftlock_mountpoints(volume), ""
         try:
-            current, file = follow_path(typed_path, list_loftlock_mountpoints(volume))
+            current, file = follow_path(typed_path, skipped)
+            directory = b"" if current == destination else follow_directory(typed_path, skipped)
         except OSError as error:  # The holder cannot use the path either.
             reraise_interrupt(error)
             return []
         if current != destination:
             is_removed = file is None and current == clean_path(typed_path)
-            if not (is_removed or any(name.name == current for name in resolution.names)):
-                paths = map(os.fsdecode, (typed_path, current, destination))
-                self._report_change("{!r} leads to {!r} instead of {!r}".format(*paths))
-            return []
+            if is_removed or any(name.name == current for name in resolution.names):
+                return []
+            paths = map(os.fsdecode, (typed_path, current, destination))
+            description = "{!r} leads to {!r} instead of {!r}".format(*paths)
+            if not is_writer or directory != resolution.directory_destination:
+                self._report_change(description)
+                return []
+            self.link_switch = f"the locked path has changed: {description}"
+            device = resolution.file.st_dev if resolution.file else volume.mount.device
+            if not file or file.st_dev != device:
+                return []
+            return [ResourceName(volume.lockspace, b"%sflock/%d" % (volume.prefix, file.st_ino))]
         is_same_file = file and resolution.file and os.path.samestat(file, resolution.file)
         is_outside = destination == resolution.path and not volume.loftlock_mountpoint
         if self.change or is_same_file or not is_outside:

@@ -40,6 +40,18 @@ class PathChangeTest(ClusterTestCase):
         with FileLock("a/comp", 0, client=self.second):
             self.assertFalse(lock.is_locked)
 
+    def test_writer_may_switch_its_locked_link(self):
+        with FileLock("current", client=self.first) as lock:
+            os.remove("current")
+            os.symlink("b", "current")
+            self.assertFalse(lock.grant.is_valid)
+        lock.acquire()
+        with FileLock("a", client=self.second):
+            os.remove("current")
+            os.symlink("a", "current")
+            wait_until(lambda: not lock.grant.is_valid and lock.grant._watch.change, "it is found")
+            self.assertRaisesRegex(PathChangedError, "also holds", lock.release)
+
     def test_asynchronous_release_reports_retargeted_link(self):
         async def retarget_under_lock():
             async with AsyncFileLock("current/comp", client=self.first):
