@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
@@ -35,6 +36,8 @@ var (
 type pageExclusion struct {
 	byteRange
 	ended chan struct{}
+	// lastPass is the latest pass of dropPages for the exclusion.
+	lastPass atomic.Pointer[backgroundCall]
 }
 
 // findExclusion returns the exclusion for which request must wait, or nil.
@@ -49,7 +52,7 @@ func (c *kernelCache) findExclusion(request *pageRequest) *pageExclusion {
 // the old data, and undo the change when its page is written back. The caller has pinned the write lock in EX.
 // cached is the range that a cached write has already copied into the page cache.
 func (fs *fileSystem) withoutPages(target *node, changed, cached byteRange, change func() error) error {
-	cache, exclusion := &target.cache, &pageExclusion{changed, make(chan struct{})}
+	cache, exclusion := &target.cache, &pageExclusion{byteRange: changed, ended: make(chan struct{})}
 	cache.exclusionMutex.Lock()
 	defer cache.exclusionMutex.Unlock()
 	fs.mutex.Lock()
@@ -94,7 +97,9 @@ func (fs *fileSystem) dropLastPage(target *node, page byteRange, exclusion *page
 			return
 		case <-time.After(maxForceInterval):
 		}
-		if target.cache.activeReadCount.Load() > 0 || len(fs.server.ListUnanswered(target.isWriteback)) > 0 {
+		// A pass that is not blocked may only lack a processor.
+		if !exclusion.lastPass.Load().isBlocked() || target.cache.activeReadCount.Load() > 0 ||
+			len(fs.server.ListUnanswered(target.isWriteback)) > 0 {
 			idleCount = 0
 		}
 	}
@@ -139,13 +144,12 @@ func (fs *fileSystem) runDropPass(target *node, dropped byteRange, exclusion *pa
 		return request.forcedPin != nil || request.write != nil || !request.overlaps(dropped)
 	})
 	slices.SortFunc(skipped, func(a, b *pageRequest) int { return cmp.Compare(a.start, b.start) })
-	passEnded := make(chan struct{})
-	go func() {
-		defer close(passEnded)
-		fs.dropOtherPages(target, dropped, skipped)
-	}()
+	pass := startBackgroundCall(func() { fs.dropOtherPages(target, dropped, skipped) })
+	if exclusion != nil {
+		exclusion.lastPass.Store(pass)
+	}
 	isComplete = true
-	for interval := minForceInterval; !fs.waitForPass(passEnded, interval); interval = min(2*interval, maxForceInterval) {
+	for interval := minForceInterval; !fs.waitForPass(pass.finished, interval); interval = min(2*interval, maxForceInterval) {
 		for _, request := range cache.pageRequests {
 			switch {
 			case request.forcedPin != nil || !request.overlaps(dropped) || slices.Contains(skipped, request):
