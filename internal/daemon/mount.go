@@ -215,7 +215,9 @@ func (m *mount) handleMessage(message *mountlink.Message, link *mountlink.Conn) 
 	case message.Status != nil:
 		m.status, m.missedStatusCount = *message.Status, 0
 	case message.IsCacheEmpty:
-		m.isCacheEmpty = true
+		if m.isCacheEmpty = true; m.device != nil {
+			m.device.reportEmptyCache()
+		}
 	default:
 		return errUnknownMessage
 	}

@@ -25,6 +25,9 @@ type mountDevice struct {
 	hasExited atomic.Bool
 	// pagesDropped and aborted are closed after DropPages, and after the connection or the use of the device has ended.
 	pagesDropped, aborted chan struct{}
+	// reportEmptyCache says that the mount has stopped in order, so that its locks end with its process.
+	reportEmptyCache context.CancelFunc
+	cacheEmptied     <-chan struct{}
 	// release closes the device once the pages are dropped.
 	release context.CancelFunc
 
@@ -71,6 +74,8 @@ func receiveMountDevice(ctx context.Context, link *mountlink.Conn) (*mountDevice
 	exited, signalExit := context.WithCancel(context.Background())
 	endWait := func() { signalExit(); _ = exitPipe.Close() }
 	device := &mountDevice{release: release, pagesDropped: make(chan struct{}), aborted: make(chan struct{})}
+	emptied, reportEmptyCache := context.WithCancel(context.Background())
+	device.cacheEmptied, device.reportEmptyCache = emptied.Done(), reportEmptyCache
 	device.takeOver = func() { device.hasExited.Store(true); endWait() }
 	context.AfterFunc(ctx, endWait)
 	// Not in Daemon.goroutines: the descriptors come from another process, and calls on them may block.
@@ -91,7 +96,7 @@ func (d *mountDevice) serve(ctx, exited context.Context, device, nodeTable *os.F
 		return
 	}
 	go func() {
-		_ = fusedev.DropPages(device, nodeTable) // It fails only if the mount has sent other descriptors.
+		_ = fusedev.DropPages(device, nodeTable, d.cacheEmptied) // It fails only if the mount has sent other descriptors.
 		close(d.pagesDropped)
 		<-exited.Done()
 		fusedev.ResendRequests(device) // A thread may have read one before it ended.

@@ -19,6 +19,9 @@ const (
 	// maxNodeTableBytes exceeds the table of any process, whose open files are limited.
 	maxNodeTableBytes = nodeIDBytes << 24
 	unreachableSize   = 1 << 62
+	// sizeUseTimeout bounds the time from the kernel's check of its attributes to the use of the size, as by lseek. It is shorter
+	// than the time for which a killed server's locks stay.
+	sizeUseTimeout = 750 * time.Millisecond
 )
 
 // NodeTable lists the nodes of which programs can reach the cached pages. The kernel keeps those pages when the server
@@ -92,7 +95,10 @@ func (d Device) InvalidateNodes(table *os.File, maxThreadCount int) {
 
 // DropPages drops the pages of the nodes in table, which is the file of a NodeTable whose server has ended, and then
 // empties table. It waits for requests, so RejectRequests must run meanwhile.
-func DropPages(device, table *os.File) error {
+//
+// It also raises their sizes, since sendfile would otherwise report an end of file at the old one. A call that has had its reply
+// must not see that size, so this waits for sizeUseTimeout first, or until locksReleased is closed.
+func DropPages(device, table *os.File, locksReleased <-chan struct{}) error {
 	connection, err := device.SyscallConn()
 	if err != nil {
 		return err
@@ -103,9 +109,18 @@ func DropPages(device, table *os.File) error {
 		resender.Go(func() { Device(descriptor).resendRequests(dropped) })
 		defer resender.Wait()
 		defer close(dropped)
+		// The notifications fail if the kernel has forgotten the node.
+		hasInode := false
 		for nodeID := range iterateNodeIDs(table) {
-			// They fail if the kernel has forgotten the node. With its old size, sendfile would report an end of file.
-			_ = Device(descriptor).InvalidateInode(nodeID, 0, 0)
+			hasInode = Device(descriptor).InvalidateInode(nodeID, 0, 0) == nil || hasInode
+		}
+		if hasInode {
+			select {
+			case <-locksReleased:
+			case <-time.After(sizeUseTimeout):
+			}
+		}
+		for nodeID := range iterateNodeIDs(table) {
 			_ = Device(descriptor).RaiseSize(nodeID, unreachableSize)
 		}
 	})
