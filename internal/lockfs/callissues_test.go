@@ -41,6 +41,7 @@ func TestDeadlockIsReportedBeforeDeadlockTimeout(t *testing.T) {
 		f.expectError("the request that closes the cycle", err, unix.EDEADLK)
 	case <-time.After(2 * time.Second):
 		t.Error("the request that closes the cycle still waits after 2 s")
+		defer func() { f.check(f.waitForResult(second)) }() // The cleanup must not close the file during that call.
 	}
 	f.check(errors.Join(setRange(files[1], unix.F_SETLK, unix.F_UNLCK, 1, 1), f.waitForResult(first), files[0].Close()))
 }
