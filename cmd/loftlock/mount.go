@@ -71,6 +71,10 @@ locks stay valid. On SIGHUP it exits, and a background process serves until then
 		"`COUNT` of idle files and directories that keep their locks")
 	set.BoolVar(&options.AssumeCoherent, "assume-coherent", false,
 		"declare that SOURCE shows each node's changes to all others at once, with the same inode numbers")
+	// It ends two holders of one directory and leases that no other node breaks. It attaches programs to the machine's kernel, so
+	// it is the default only for a mount that is a system service (journal/mount-local-locks.md).
+	set.BoolVar(&options.RefuseLocalLocks, "refuse-local-locks", false,
+		"refuse locks on directories and file leases, which other nodes would not see; needs root and the BPF security module")
 	set.StringVar(&options.MountpointLink, "mountpoint-link", "", "`PATH` of the mount helper's descriptor of MOUNTPOINT")
 	set.Lookup("mountpoint-link").Hidden = true
 	set.DurationVar(&interimTimeout, interimFlag, 0, "serve another process's mount for `DURATION`, or with 0 without limit")

@@ -27,20 +27,21 @@ var errLocksUnavailable error = unix.EIO
 type fileSystem struct {
 	fuse.RawFileSystem // answers ENOSYS
 
-	daemon    *daemonLink
-	client    *loftlock.Client // takes the I/O locks
-	locks     *lockcache.Cache
-	lockspace string
-	advisory  advisoryTable
-	counters  counters
-	monitor   sourceMonitor
-	calls     callTable
-	entries   entryCache
-	moves     moveTracker
-	hidden    hiddenFiles
-	uses      useTable
-	gate      gate
-	handover  handoverListener
+	daemon     *daemonLink
+	client     *loftlock.Client // takes the I/O locks
+	locks      *lockcache.Cache
+	lockspace  string
+	advisory   advisoryTable
+	counters   counters
+	monitor    sourceMonitor
+	calls      callTable
+	entries    entryCache
+	moves      moveTracker
+	hidden     hiddenFiles
+	uses       useTable
+	gate       gate
+	handover   handoverListener
+	localLocks localLocks
 	// lostLocks has the records that earlier mounts have left.
 	lostLocks atomic.Pointer[[]lostLocks]
 	// refusedHolders has the process IDs that hasLostLock has reported.

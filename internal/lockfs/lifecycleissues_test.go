@@ -27,6 +27,22 @@ func TestFlockOnDirectoryExcludesOtherNodes(t *testing.T) {
 	f.expectError("a second flock", tryLockFunctions["flock"](f.openFile(f.mounts[1].mountpoint, os.O_RDONLY)), unix.EAGAIN)
 }
 
+// test/guest/local-locks.sh tests the refusal that --refuse-local-locks adds.
+func TestLeaseIsRefusedOrBrokenByOtherNode(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the lease has outlasted another node's write")
+	f := newFixture(t, localcluster.Options{})
+	f.writeFile(f.source+"/file", "old")
+	descriptor := f.openFile(f.mounts[0].getPath("file"), os.O_RDONLY).Fd()
+	if _, err := unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_RDLCK); err != nil {
+		f.Skipf("the kernel grants no lease: %v", err)
+	}
+	f.writeFile(f.mounts[1].getPath("file"), "new")
+	if lease, err := unix.FcntlInt(descriptor, unix.F_GETLEASE, 0); lease == unix.F_RDLCK && err == nil {
+		f.Error("the lease has outlasted another node's write")
+	}
+}
+
 func TestOpenFileSurvivesCrashOfMount(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, "transport endpoint is not connected")

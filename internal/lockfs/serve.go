@@ -65,6 +65,8 @@ type Options struct {
 	MaxCachedFiles int
 	// AssumeCoherent accepts a source that is not known to be coherent.
 	AssumeCoherent bool
+	// RefuseLocalLocks attaches a lockfilter.Filter.
+	RefuseLocalLocks bool
 	// RestartSignals makes Serve pass the mount to an interim process, which serves it until the next one starts.
 	// TerminationSignals does so for bindMountTimeout if there are bind mounts, and otherwise unmounts.
 	RestartSignals, TerminationSignals <-chan os.Signal
@@ -309,6 +311,7 @@ func (fs *fileSystem) createServer() (err error) {
 	if fs.mountDevice, err = readDevice(fs.mountpoint); err != nil {
 		return err
 	}
+	fs.refuseLocalLocks()
 	if err := fs.advisory.record.writeNumber(deviceIndex, fs.mountDevice); err != nil {
 		return err
 	}
@@ -428,6 +431,7 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 	fs.handover.settings = mountSettings{handoverVersion, options.Source, fs.lockspace, socketPath, options.AllowOther}
 	fs.advisory.interrupted = interruptedCalls{byKey: map[callKey]*interruptedCall{}, reservations: map[*reservation]*node{}}
 	fs.uses.fs, fs.uses.uses = fs, map[lockKey]*fileUse{}
+	fs.localLocks.mustRefuse = options.RefuseLocalLocks
 	fs.handover.successors = make(chan handoverSocket)
 	return fs, nil
 }

@@ -94,7 +94,7 @@ func (m Mount) Start(ctx context.Context, flags *pflag.FlagSet) error {
 	if _, err := os.Stat(systemdDirectory); err != nil {
 		return m.startProcess(ctx, program, arguments)
 	}
-	return m.startService(ctx, program, arguments)
+	return m.startService(ctx, program, slices.Insert(arguments, 1, "--refuse-local-locks")) // An option may override it.
 }
 
 func (m Mount) isListed(ctx context.Context, filters ...string) bool {

@@ -7,17 +7,38 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/sys/lockfilter"
 )
+
+// Linux grants a lock on a directory, and a file lease, without a FUSE request. So the mount cannot extend them to other
+// nodes, and only a security module can refuse them.
+
+// localLocks refuses those locks, or else reports them.
+type localLocks struct {
+	mustRefuse bool
+	filter     *lockfilter.Filter
+}
+
+// refuseLocalLocks precedes the first reply of this process.
+func (fs *fileSystem) refuseLocalLocks() {
+	if !fs.localLocks.mustRefuse {
+		return
+	}
+	var err error
+	if fs.localLocks.filter, err = lockfilter.Attach(fs.mountDevice); err != nil {
+		fs.warn(fmt.Sprintf("cannot refuse locks on directories and file leases, which Linux keeps local to this node: %v", err))
+	}
+}
 
 // directoryLockCheckInterval separates the searches of /proc/locks.
 const directoryLockCheckInterval = time.Second
 
-// reportDirectoryLocks warns of each flock on a directory that it finds, until the mount stops. Linux grants such a
-// lock without a FUSE request, so the mount can neither extend it to other nodes nor refuse it.
+// reportDirectoryLocks warns of each flock on a directory that it finds, until the mount stops.
 func (fs *fileSystem) reportDirectoryLocks() {
 	devicePrefix := fmt.Sprintf("%02x:%02x:", unix.Major(fs.mountDevice), unix.Minor(fs.mountDevice))
 	var reported map[string]bool
-	for sleepContext(fs.lifetime, directoryLockCheckInterval) == nil {
+	for fs.localLocks.filter == nil && sleepContext(fs.lifetime, directoryLockCheckInterval) == nil {
 		var table []byte
 		if fs.hasOpenDirectory() {
 			table, _ = os.ReadFile("/proc/locks") // Without it there is nothing to report.
