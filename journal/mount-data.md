@@ -114,3 +114,21 @@ near 140, so only the differences whose ranges do not overlap are real. The rati
 | A size that stays too large | `fuse_change_attributes` returns early under `FUSE_I_SIZE_UNSTABLE`, and otherwise calls `truncate_pagecache`, which waits for locked pages. A lock request has only absolute offsets |
 | Futexes | The kernel queues waiters by inode and offset, and tells the file system nothing. LMDB's lock on byte 0 lets the mount refuse that one program |
 | Pages without a running mount or daemon | A mapped page is read without the kernel, and `fuse_abort_conn` drops none |
+
+## Passes that drop pages
+
+A process that kept storing to a mapped page starved `pwrite`, `fallocate` and `copy_file_range` on it, at 1 or 2 calls a second. Each pass of the
+invalidation served the read that blocked it, and so needed another pass. That one began after the next fault had locked its page and before
+its request had arrived, so it could not skip the page either. On one core the request came first, which hid the bug.
+
+Only the first pass now serves reads. A later one is abandoned, and its successor skips the read, which stays pending. The 300 rounds
+of `MappingAndSystemCalls` then took 6.6 to 9.3 s in 8 runs on a loaded machine. Before, one run passed within 25 s and one did not.
+
+Before Linux 6.6, the wait for the last page of a cached write ended after 50 ms without page I/O. One loaded run in an emulated guest lost a
+`copy_file_range`. From reading, the invalidation had had no processor for that long. The time now counts only while its thread is blocked.
+
+## The size after a crash
+
+The model test once saw `lseek` return 2^62 when the mount was killed. The daemon gives a dead mount's files that size, so that `sendfile` fails
+instead of ending early. `lseek` reads the size after its reply, so a thread that has not run yet can see it. The daemon now invalidates the attributes, and raises the size
+750 ms later, while the mount's locks still keep the old one right. Ten kills beside six looping processes did not repeat the result, even without that delay.
