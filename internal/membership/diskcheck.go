@@ -191,7 +191,7 @@ func (d *diskCheck) findClientWaitCondition() string {
 
 func (d *diskCheck) newResumption() resumption {
 	result := resumption{isAlone: !d.hasPassed()}
-	if d.provenance >= store.ProvenanceClosed {
+	if d.provenance >= store.ProvenanceClosed || d.quorumRecord.wasDiskCurrent {
 		return result // No removal was lost.
 	}
 	survivorCount := 0

@@ -28,6 +28,9 @@ type quorumRecord struct {
 	// storedVoterID is that of the log on the disk at the start, until the record has been compared with it.
 	storedVoterID uint64
 
+	// wasDiskCurrent says that the record has vouched for that log.
+	wasDiskCurrent bool
+
 	isRead, isReading bool
 	readError         error
 	retryTime         time.Duration
@@ -121,6 +124,7 @@ func (m *Machine) FinishQuorumRead(records map[uint32]quorumfile.Record, err err
 }
 
 func (m *Machine) applyQuorumVerdict(verdict quorumfile.Verdict) {
+	m.quorumRecord.wasDiskCurrent = verdict == quorumfile.VerdictCurrent && m.provenance != store.ProvenanceCopied
 	switch {
 	case verdict == quorumfile.VerdictStale:
 		m.logger.Warn("the quorum file shows that this voter's disk is old; it counts as empty")

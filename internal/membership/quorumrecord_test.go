@@ -88,6 +88,16 @@ func TestQuorumFileLetsAMajorityStartAfterAPowerLoss(t *testing.T) {
 	}
 }
 
+func TestQuorumFileKeepsTheOnlyMemberOfAnOnlyVoter(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 2, voterCount: 1, method: fence.MethodLease, hasQuorumFile: true}, func(s *simulator) {
+		s.powerOff(s.hosts[0])
+		s.runFor(10 * time.Second)
+		s.startProcess(s.hosts[0])
+		s.waitUntilHealthy(15 * time.Second)
+		s.requireDeadNodes(1)
+	})
+}
+
 // Each of these restores forks the history of a cluster without a quorum file.
 func TestQuorumFileExposesRestores(t *testing.T) {
 	t.Parallel()
