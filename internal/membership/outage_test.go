@@ -46,17 +46,19 @@ func (f *switchFault) cutRack(duration, maxBackoff time.Duration) {
 
 func TestRepeatedCutsOfARackFenceNobody(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, simOptions{nodeCount: 24, voterCount: 5}, func(s *simulator) {
-		s.startLockService()
-		s.runFor(DefaultFailureTimeout)
-		fault := s.newSwitchFault(s.hosts[17:]...)
-		for range 15 {
-			fault.cutRack(3*time.Second, 2*time.Second)
-			s.runFor(1500*time.Millisecond + s.drawDuration(time.Second))
-		}
-		s.runFor(promisedResumptionLimit)
-		s.requireDeadNodes()
-	})
+	for _, workerCount := range []int{0, 7} {
+		runSeeds(t, simOptions{nodeCount: 24, voterCount: 5, workerCount: workerCount}, func(s *simulator) {
+			s.startLockService()
+			s.runFor(DefaultFailureTimeout)
+			fault := s.newSwitchFault(s.hosts[17:]...)
+			for range 15 {
+				fault.cutRack(3*time.Second, 2*time.Second)
+				s.runFor(1500*time.Millisecond + s.drawDuration(time.Second))
+			}
+			s.runFor(promisedResumptionLimit)
+			s.requireDeadNodes()
+		})
+	}
 }
 
 func TestCutAfterTheRecoveryOfALinkFencesNobody(t *testing.T) {

@@ -45,6 +45,19 @@ func TestBootingMachinesAreNotFenced(t *testing.T) {
 	}
 }
 
+func TestBootingWorkersAreNotFenced(t *testing.T) {
+	t.Parallel()
+	for _, hasPostFence := range []bool{false, true} {
+		runSeeds(t, simOptions{nodeCount: 9, voterCount: 3, workerCount: 6, hasPostFence: hasPostFence}, func(s *simulator) {
+			countFences := s.bootHosts(func(index int) time.Duration { return time.Duration(index+1) * 15 * time.Second })
+			s.runFor(91 * time.Second)
+			if s.waitUntilHealthy(15 * time.Second); countFences() != 0 {
+				s.failf("%d machines were fenced, expected none", countFences())
+			}
+		})
+	}
+}
+
 func TestMachineThatNeverReturnsIsFencedSoonAfterTheLastReturn(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, simOptions{nodeCount: 8, voterCount: 3}, func(s *simulator) {
