@@ -20,6 +20,8 @@ type MembershipEvent struct {
 	Incarnation uint64 `json:"incarnation"`
 	// Epoch is that of the first view with the change.
 	Epoch uint32 `json:"epoch"`
+	// Version is the index of the change in the membership log. It orders the changes of workers, which use no epoch.
+	Version uint64 `json:"version,omitempty"`
 }
 
 // membershipWatcher queues the events of one WatchMembership call, so that a
