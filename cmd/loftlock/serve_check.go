@@ -40,7 +40,7 @@ func checkReplay(ctx context.Context, settings *config.Config) error {
 		return nil //nolint:nilerr // No daemon runs.
 	}
 	defer client.Close()
-	if client.Node() != settings.Node {
+	if client.Node() != settings.Node && !settings.IsNodeAutomatic {
 		return fmt.Errorf("node is %d, but the running daemon is node %d: drain it, and delete its membership.db", settings.Node, client.Node())
 	}
 	status, err := client.GetStatus(ctx)

@@ -36,7 +36,9 @@ type Config struct {
 	// Node is the node's number, from 1, and Name its name in reports and for fence agents.
 	Node uint32 `toml:"node,omitzero"`
 	Name string `toml:"name,omitempty"`
-	// Address is the host and port at which other nodes reach this one.
+	// IsNodeAutomatic stands for node = "auto", with which Node is zero and the cluster numbers the worker.
+	IsNodeAutomatic bool `toml:"-"`
+	// Address is the host and port at which other nodes reach this one, or Automatic.
 	Address string `toml:"address,omitempty"`
 	// Listen is the local address to bind. Empty means Address's port on every
 	// interface. A specific IP address is also the source of outgoing connections.
@@ -101,7 +103,11 @@ type Fence struct {
 	Method           fence.Method  `toml:"method"`
 	PostFenceCommand []string      `toml:"post_fence_command,omitempty"`
 	PostFenceTimeout time.Duration `toml:"post_fence_timeout,omitzero"`
-	// StatusInterval is how often this node, as the coordinator, checks each member's devices. Zero means never.
+	// MachineIDFile holds fence.Config.MachineID, which Config.ResolveHost reads into MachineID.
+	MachineIDFile string `toml:"machine_id_file,omitempty"`
+	MachineID     string `toml:"-"`
+	BatchSize     int    `toml:"batch_size,omitzero"`
+	// StatusInterval is how often this node, as the coordinator, checks each server's devices. Zero means never.
 	StatusInterval time.Duration `toml:"status_interval"`
 	Devices        []FenceDevice `toml:"device,omitempty"`
 }
@@ -120,7 +126,10 @@ type FenceDevice struct {
 
 // GetConfig returns the settings in the form of package fence.
 func (f *Fence) GetConfig() fence.Config {
-	config := fence.Config{Method: f.Method, PostFenceCommand: f.PostFenceCommand, PostFenceTimeout: f.PostFenceTimeout}
+	config := fence.Config{
+		Method: f.Method, PostFenceCommand: f.PostFenceCommand, PostFenceTimeout: f.PostFenceTimeout,
+		BatchSize: f.BatchSize, MachineID: f.getMachineID(),
+	}
 	for _, device := range f.Devices {
 		config.Devices = append(config.Devices, fence.Device{
 			Name: device.Name, Agent: device.Agent, Arguments: device.Arguments, Parameters: device.Parameters,
@@ -132,7 +141,7 @@ func (f *Fence) GetConfig() fence.Config {
 
 // GetFenceTarget returns the node as the target of fence programs, without an incarnation.
 func (c *Config) GetFenceTarget() fence.Target {
-	return fence.Target{Node: c.Node, Name: c.Name, Address: c.Address}
+	return fence.Target{Node: c.Node, Name: c.Name, Address: c.Address, MachineID: c.Fence.getMachineID()}
 }
 
 // Metrics configures the Prometheus endpoint.
@@ -203,7 +212,11 @@ func parseConfig(content string) (*Config, error) {
 		return nil, err
 	}
 	config := Default()
-	metadata, err := toml.Decode(content, config)
+	document := struct {
+		*Config
+		Node nodeSetting `toml:"node"`
+	}{Config: config, Node: nodeSetting{config}}
+	metadata, err := toml.Decode(content, &document)
 	if syntax, isSyntax := errors.AsType[toml.ParseError](err); isSyntax && strings.HasPrefix(strings.ToLower(syntax.LastKey), "fence.device") {
 		// The parser's message quotes the text, which may be a password.
 		return nil, fmt.Errorf("line %d, column %d (last key %q): invalid TOML, such as a string without quotes or a repeated key",
@@ -259,6 +272,9 @@ func (c *Config) resolvePaths(directory string) {
 			paths = append(paths, program)
 		}
 	}
+	if c.Fence.MachineIDFile != "" {
+		paths = append(paths, &c.Fence.MachineIDFile)
+	}
 	for index := range c.Fence.Devices {
 		addProgram(&c.Fence.Devices[index].Agent)
 	}
@@ -284,6 +300,9 @@ func (c *Config) Write(path string) error {
 // WriteTemplate is Write without the check.
 func (c *Config) WriteTemplate(path string) error {
 	var content bytes.Buffer
+	if c.IsNodeAutomatic {
+		fmt.Fprintf(&content, "node = %q\n", Automatic)
+	}
 	encoder := toml.NewEncoder(&content)
 	encoder.Indent = ""
 	if err := encoder.Encode(c); err != nil {

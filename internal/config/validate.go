@@ -43,8 +43,8 @@ var hostNamePattern = regexp.MustCompile(`^(\w[\w-]{0,62}\.)*\w[\w-]{0,62}\.?$`)
 // in lower case, addresses with a port, and a Name. It may be called repeatedly.
 func (c *Config) Normalize() error {
 	switch {
-	case c.Node == 0:
-		return errors.New("node is not set: expected this node's number, from 1")
+	case c.Node == 0 && !c.IsNodeAutomatic:
+		return errors.New(`node is not set: expected this node's number, from 1, or "auto" on a worker`)
 	case c.MemoryCap <= 0:
 		return fmt.Errorf("memory_cap is %d: expected a size such as \"1.5GB\"", c.MemoryCap)
 	case c.Socket.MaxConnections < 1 || c.Socket.MaxConnections >= math.MaxUint16:
@@ -57,6 +57,7 @@ func (c *Config) Normalize() error {
 		c.checkQuorumFile(),
 		c.checkSocketPath(),
 		c.normalizeAddresses(),
+		c.checkAutomaticValues(),
 		c.normalizeName(),
 		normalizeDomain("rack", &c.Rack),
 		normalizeDomain("site", &c.Site),
@@ -127,7 +128,9 @@ func checkLabel(key, value string, maxLength int) error {
 }
 
 func (c *Config) normalizeAddresses() (err error) {
-	if c.Address, err = NormalizeAddress(c.Address); err != nil {
+	if strings.EqualFold(strings.TrimSpace(c.Address), Automatic) {
+		c.Address = Automatic
+	} else if c.Address, err = NormalizeAddress(c.Address); err != nil {
 		return fmt.Errorf("address: %w", err)
 	}
 	for index, seed := range c.Seeds {
@@ -206,7 +209,7 @@ func normalizeListenAddress(key string, address *string) error {
 // GetListenAddress returns the address to bind for peer connections.
 func (c *Config) GetListenAddress() string {
 	_, port, _ := net.SplitHostPort(c.Address)
-	return cmp.Or(c.Listen, ":"+port)
+	return cmp.Or(c.Listen, ":"+cmp.Or(port, DefaultPort))
 }
 
 // ParseMode returns the socket's permission bits.

@@ -98,7 +98,7 @@ func (c *client) checkAnswerLength(length int) error {
 	if addedBytes > limitBytes && d.engine != nil &&
 		d.engine.GetLoadReport().UsedBytes+usedBytes+addedBytes > d.capBytes.Load()*answerUsagePercent/100 {
 		return fmt.Errorf("the answer has %d bytes, for which memory_cap %v of node %d has no room: ask for fewer entries",
-			length, bytesize.Size(d.capBytes.Load()), d.config.Node)
+			length, bytesize.Size(d.capBytes.Load()), d.getNode())
 	}
 	return nil
 }
@@ -184,7 +184,7 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 	case wire.AdminStatus:
 		d.requestClusterStatus(call)
 	case wire.AdminNode:
-		d.requestNodeStatus(call, d.config.Node)
+		d.requestNodeStatus(call, d.getNode())
 	case wire.AdminMember:
 		d.requestNodeStatus(call, request.Node)
 	case wire.AdminLocks:
@@ -198,9 +198,9 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 			call.finish(json.Marshal(d.engine.GetCachedLocation(request.Lockspace, request.Name)))
 		}
 	case wire.AdminWatch:
-		c.startWatching(call, request.FirstEpoch)
+		c.startWatching(call, wire.WatchStart{FirstEpoch: request.FirstEpoch, FirstVersion: request.FirstVersion})
 	case wire.AdminDrain:
-		d.requestDrain(call, d.config.Node, request.Action)
+		d.requestDrain(call, d.getNode(), request.Action)
 	case wire.AdminDrainNode:
 		d.requestDrain(call, request.Node, request.Action)
 	case wire.AdminFenceNode:

@@ -35,10 +35,10 @@ type client struct {
 	// proxy is nil unless the client is one, and then also its receiver.
 	proxy *proxy
 
-	version           uint16
-	hasHello          bool
-	isWatching        bool
-	firstWatchedEpoch uint32
+	version    uint16
+	hasHello   bool
+	isWatching bool
+	watchStart wire.WatchStart
 	// hasRequestedFence says that the client takes a member's removal for the release of its locks.
 	hasRequestedFence bool
 	// isDisconnected says that no more is read or sent. The session may outlive that.
@@ -121,7 +121,7 @@ func (c *client) handleHello(request *wire.Request) {
 			c.token = c.daemon.registry.NewToken()
 		}
 		c.sendEvent(&wire.Event{
-			Type: wire.EventWelcome, Version: version, Node: c.daemon.config.Node, LeaseDeadline: int64(c.daemon.leaseDeadline),
+			Type: wire.EventWelcome, Version: version, Node: c.daemon.getNode(), LeaseDeadline: int64(c.daemon.leaseDeadline),
 			IsFencedByLease: c.daemon.config.Fence.Method == fence.MethodLease,
 			Clock:           boottime.TakeSample(), Token: c.token, RetryMilliseconds: uint32(c.daemon.config.FailureTimeout.Milliseconds()),
 		})

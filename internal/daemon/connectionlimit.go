@@ -60,12 +60,12 @@ func (d *Daemon) checkConnectionCount(newest *client) error {
 		return fmt.Errorf("too many connections: socket.max_connections is %d", d.config.Socket.MaxConnections)
 	case count > maxDescriptorCount:
 		return fmt.Errorf("too many connections: RLIMIT_NOFILE of node %d leaves %d descriptors for clients",
-			d.config.Node, maxDescriptorCount)
+			d.getNode(), maxDescriptorCount)
 	case count <= minConnectionCount:
 		return nil
 	case int64(count)*clientBytes > capBytes*connectionLimitPercent/100 || d.isUsageAbove(connectionUsagePercent):
 		return fmt.Errorf("too many connections: memory_cap %v of node %d has no memory for more than %d",
-			bytesize.Size(capBytes), d.config.Node, count-1)
+			bytesize.Size(capBytes), d.getNode(), count-1)
 	}
 	return nil
 }

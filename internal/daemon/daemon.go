@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,14 +49,15 @@ type Options struct {
 
 // Daemon is one running incarnation of a node.
 type Daemon struct {
-	config        *config.Config
-	logger        *slog.Logger
-	logs          logqueue.Queue
-	incarnation   uint64
-	version       string
-	startTime     time.Time
-	access        accessPolicy
-	isRestartable bool
+	// config is loadedConfig with this machine's own values. Use getNode for the node's number.
+	config, loadedConfig *config.Config
+	logger               *slog.Logger
+	logs                 logqueue.Queue
+	incarnation          uint64
+	version              string
+	startTime            time.Time
+	access               accessPolicy
+	isRestartable        bool
 
 	loop          *eventloop.Loop
 	transport     *transport.Transport
@@ -124,7 +126,8 @@ type loopState struct {
 	mountState
 	proxyState
 
-	clients map[*client]struct{}
+	numberGate numberGate
+	clients    map[*client]struct{}
 	// sessions is indexed by engine.SessionID.
 	sessions []*client
 	// failedClients broke the protocol during an engine call, and are closed after it.
@@ -153,8 +156,12 @@ func Start(settings *config.Config, options Options) (*Daemon, error) {
 	if err := CheckConfig(settings); err != nil {
 		return nil, err
 	}
+	resolved, err := settings.ResolveHost(context.Background())
+	if err != nil {
+		return nil, err
+	}
 	d := &Daemon{
-		config: settings,
+		config: resolved, loadedConfig: settings,
 		// Programs that hold JSON numbers as doubles can represent it.
 		incarnation:   1 + rand.Uint64N(1<<53-1),
 		isRestartable: options.IsRestartable,
@@ -163,7 +170,12 @@ func Start(settings *config.Config, options Options) (*Daemon, error) {
 		ready:         make(chan struct{}),
 		done:          make(chan struct{}),
 	}
-	d.logger = d.logs.WrapLogger(cmp.Or(options.Logger, slog.Default())).With("node", settings.Node)
+	d.logger = d.logs.WrapLogger(cmp.Or(options.Logger, slog.Default()))
+	if settings.IsNodeAutomatic {
+		d.logger = d.logger.With("host", resolved.Name)
+	} else {
+		d.logger = d.logger.With("node", settings.Node)
+	}
 	d.addCleanup(d.flushLog)
 	d.clients = make(map[*client]struct{})
 	d.scheduler = newScheduler()
@@ -175,7 +187,7 @@ func Start(settings *config.Config, options Options) (*Daemon, error) {
 		d.releaseResources()
 		return nil, err
 	}
-	d.logger.Info("daemon started", "name", settings.Name, "incarnation", d.incarnation, "address", settings.Address,
+	d.logger.Info("daemon started", "name", resolved.Name, "incarnation", d.incarnation, "address", resolved.Address,
 		"socket", settings.Socket.Path, "memory_cap", bytesize.Size(d.capBytes.Load()).String())
 	warnAboutDescriptorLimit(settings, d.logger)
 	d.startFencing()
@@ -240,6 +252,10 @@ func (d *Daemon) openResources() (err error) {
 		return err
 	}
 	d.addCleanup(d.transport.Close)
+	if host, port, _ := net.SplitHostPort(d.config.Address); port == "0" { // Only an automatic address can have it.
+		_, port, _ = net.SplitHostPort(d.transport.Addr().String())
+		d.config.Address = net.JoinHostPort(host, port)
+	}
 	d.statusPool.transport = d.transport
 	d.addCleanup(d.statusPool.closeConnections)
 	d.addCleanup(d.goroutines.Wait)
@@ -263,6 +279,7 @@ func (d *Daemon) openResources() (err error) {
 		d.logger.Warn("the previous daemon's locks stay until it is fenced", "error", err)
 	}
 	d.loadInheritedSessions()
+	d.numberGate.isClosed = d.config.IsNodeAutomatic && !d.expectsResumptions()
 	d.keepCapForReplay()
 	d.readDrainRecord()
 	serveMetrics, err := d.listenForMetrics(d.expectsResumptions())
@@ -436,6 +453,7 @@ func (d *Daemon) closeLoop() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.isStopped = true
+	d.numberGate.closeDescriptors()
 	d.mesh.Close()
 	d.loop.Close()
 	if d.engine != nil {

@@ -249,7 +249,7 @@ func (d *Daemon) advanceDrain(mayLeave bool) error {
 		drain.groupCount, drain.progressTime = statistics.MasteredGroups, d.now
 	}
 	hasSuccessor := slices.ContainsFunc(d.view.Members, func(member view.Member) bool {
-		return !member.Draining && member.Node != d.config.Node
+		return !member.Draining && member.Node != d.getNode()
 	})
 	awaitsStalls := isShutdown && !isOverdue && d.arePeersConnected()
 	if awaitsStalls {

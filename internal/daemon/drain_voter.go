@@ -17,7 +17,7 @@ import (
 func (d *Daemon) canLeaveVoters(offerTime time.Time) bool {
 	status := d.runner.GetLocalStatus()
 	isOfferIgnored := !offerTime.IsZero() && time.Since(offerTime) >= 2*d.config.FailureTimeout
-	return !status.IsVoter || isOfferIgnored && areOtherVotersActive(&status.ClusterStatus, d.config.Node) && d.waitForRenewal()
+	return !status.IsVoter || isOfferIgnored && areOtherVotersActive(&status.ClusterStatus, d.getNode()) && d.waitForRenewal()
 }
 
 // areOtherVotersActive reports whether there are voters besides node, and each is an active member.
@@ -40,7 +40,7 @@ func (d *Daemon) isClusterDrained() bool {
 
 // mayHaveJobs reports false for this node, and for one that answers that it has no lock or request.
 func (d *Daemon) mayHaveJobs(node wire.NodeStatus) bool {
-	if node.Node == d.config.Node {
+	if node.Node == d.getNode() {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(d.ctx, statusTimeout)

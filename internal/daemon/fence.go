@@ -70,7 +70,7 @@ func (d *Daemon) prepareFencing() (err error) {
 	}
 	d.fencing.config, err = fence.Prepare(ctx, d.config.Fence.GetConfig(), d.config.GetFenceTarget())
 	if err == nil && !d.fencing.needsPowerCheck {
-		err = d.checkOwnPower()
+		err = d.checkOwnPower(d.fencing.config)
 	}
 	if err != nil || !d.fencing.config.NeedsUnfencing() {
 		return err
@@ -89,13 +89,15 @@ func (d *Daemon) prepareFencing() (err error) {
 	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.getBootHistory())
 }
 
-func (d *Daemon) checkOwnPower() error {
-	return fence.CheckOwnPower(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.logger)
+func (d *Daemon) checkOwnPower(config fence.Config) error {
+	return fence.CheckOwnPower(d.ctx, config, d.config.GetFenceTarget(), d.logger)
 }
 
 // checkPowerAfterStart drains the node if its fence would be false. Unlike Shutdown, a drain never needs that fence.
 func (d *Daemon) checkPowerAfterStart() {
-	if err := d.checkOwnPower(); err != nil {
+	config := d.fencing.config
+	config.Devices = slices.Clone(config.Devices) // Membership reads the original.
+	if err := d.checkOwnPower(config); err != nil {
 		d.logger.Error("draining, because the node cannot be fenced", "error", err)
 		d.runner.DisableFence()
 		d.post(func() {
@@ -221,7 +223,7 @@ func (d *Daemon) unfenceAfterAdmission() {
 		d.logger.Error("cannot unfence this node; it grants no lock", "error", err)
 		if isSuccessor && time.Since(startTime) >= d.config.FailureTimeout { // Releases and a further restart must not wait.
 			d.post(func() {
-				d.fencing.refusal = fmt.Errorf("node %d cannot be unfenced, as its log shows", d.config.Node)
+				d.fencing.refusal = fmt.Errorf("node %d cannot be unfenced, as its log shows", d.getNode())
 				d.finishUnfencedReplay()
 			})
 		}

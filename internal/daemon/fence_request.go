@@ -40,7 +40,7 @@ func (d *Daemon) submitOwnFence(cause, reason string, handleFailure func(error))
 	cause = appendFenceReason(cause, reason)
 	d.logger.Error("requesting this node's fence", "reason", cause)
 	submitRequest := func(ctx context.Context) (any, error) {
-		incarnation, err := d.runner.FenceNode(ctx, d.config.Node, cause)
+		incarnation, err := d.runner.FenceNode(ctx, d.getNode(), cause)
 		if err == nil && incarnation != d.incarnation {
 			err = errNotJoined
 		}
@@ -61,8 +61,8 @@ func (d *Daemon) requireOwnFence(reason string) {
 }
 
 func (d *Daemon) fenceNode(call adminCall, request *wire.AdminRequest) {
-	cause := fmt.Sprintf("%s%d has requested its fence", membership.OperatorCausePrefix, d.config.Node)
-	if request.Node != d.config.Node {
+	cause := fmt.Sprintf("%s%d has requested its fence", membership.OperatorCausePrefix, d.getNode())
+	if request.Node != d.getNode() {
 		call.client.hasRequestedFence = true
 		call.finishAsync(func(ctx context.Context) (any, error) {
 			incarnation, err := d.runner.FenceNode(ctx, request.Node, appendFenceReason(cause, request.Reason))

@@ -34,6 +34,9 @@ func CheckHost(ctx context.Context, settings *config.Config, logger *slog.Logger
 	if err != nil {
 		return err
 	}
+	if settings, err = settings.ResolveHost(ctx); err != nil {
+		return err
+	}
 	if err := settings.CheckPaths(); err != nil {
 		return err
 	}
@@ -89,7 +92,10 @@ func checkRunningDaemon(ctx context.Context, settings *config.Config, key config
 		logger.Warn("the running daemon is too old to have a successor: stop all nodes before the upgrade")
 		return nil
 	}
-	host, _, _ := net.SplitHostPort(settings.GetListenAddress()) // CheckConfig has validated it.
+	host, port, _ := net.SplitHostPort(settings.GetListenAddress()) // CheckConfig has validated it.
+	if port == "0" {                                                // The daemon has chosen its port.
+		return nil
+	}
 	peer, err := transport.Listen(transport.Options{
 		ClusterKey: key[:], ListenAddress: net.JoinHostPort(host, "0"), AcknowledgeTimeout: remoteAnswerTimeout, Logger: logger,
 	})

@@ -147,7 +147,7 @@ func (d *Daemon) requestListing(call adminCall, request *wire.AdminRequest) {
 		return
 	}
 	filter.Limit = cmp.Or(filter.Limit, wire.DefaultListedCount)
-	member := d.findMember(call, cmp.Or(request.Node, d.config.Node))
+	member := d.findMember(call, cmp.Or(request.Node, d.getNode()))
 	if member == nil {
 		return
 	}
@@ -171,7 +171,7 @@ func (d *Daemon) collectListing(
 		return nil, errors.New("the daemon is busy with other listings: try again")
 	}
 	merge := &lockMerge{selection: lockSelection{limit: filter.Limit}}
-	if parts := divideAmongRelays(members, d.config.Node, maxQueriedCount); parts != nil {
+	if parts := divideAmongRelays(members, d.getNode(), maxQueriedCount); parts != nil {
 		d.mergeRelayedLocks(ctx, merge, parts, filter)
 	} else {
 		d.mergeLocks(ctx, merge, members, filter)
@@ -197,7 +197,7 @@ func (d *Daemon) mergeLocks(ctx context.Context, merge *lockMerge, members []vie
 func (d *Daemon) mergeMemberLocks(
 	ctx context.Context, merge *lockMerge, member *view.Member, filter *wire.LockFilter,
 ) error {
-	if member.Node != d.config.Node {
+	if member.Node != d.getNode() {
 		if isSilentWorker(*member) {
 			return errWorkerSilent
 		}

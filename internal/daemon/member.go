@@ -25,6 +25,7 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 		Config: membership.Config{
 			ClusterID:                   key.GetClusterID(),
 			Node:                        d.config.Node,
+			IsNodeAutomatic:             d.config.IsNodeAutomatic,
 			Name:                        d.config.Name,
 			Release:                     d.version,
 			Role:                        d.config.Role,
@@ -106,7 +107,7 @@ func (d *Daemon) applyView(next *view.View) {
 		d.applyViewToReplay()
 		return
 	}
-	self := next.FindNode(d.config.Node).ID
+	self := next.FindNode(d.getNode()).ID
 	created, err := engine.New(engine.Config{
 		Self:            self,
 		CapBytes:        d.capBytes.Load(),
@@ -127,6 +128,7 @@ func (d *Daemon) applyView(next *view.View) {
 	d.restoreSeals(self)
 	d.engine.SetPolicyPaused(d.isPolicyPaused)
 	d.mesh.Start(d.engine, self, next)
+	d.openNumberGate()
 	d.applyViewToReplay()
 }
 

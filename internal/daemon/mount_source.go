@@ -221,7 +221,7 @@ func (d *Daemon) queryWitnesses(members []view.Member, sourceID string) (healthy
 	members = slices.DeleteFunc(members, isSilentWorker)
 	rand.Shuffle(len(members), func(first, second int) { members[first], members[second] = members[second], members[first] })
 	for _, member := range members[:min(len(members), maxQueriedCount)] {
-		if member.Node == d.config.Node || len(healthyTimes) == maxWitnessCount {
+		if member.Node == d.getNode() || len(healthyTimes) == maxWitnessCount {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(d.ctx, statusTimeout)

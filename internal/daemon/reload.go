@@ -24,7 +24,7 @@ func (d *Daemon) Reload(loadSettings func() (*config.Config, error)) {
 		d.logger.Warn("the new memory_cap needs a restart, and first a drain if serve --check says so", "memory_cap", settings.MemoryCap.String(), "error", err)
 	}
 	settings.MemoryCap = d.config.MemoryCap
-	if keys := listChangedKeys("", reflect.ValueOf(*d.config), reflect.ValueOf(*settings)); len(keys) > 0 {
+	if keys := listChangedKeys("", reflect.ValueOf(*d.loadedConfig), reflect.ValueOf(*settings)); len(keys) > 0 {
 		d.logger.Warn("changed settings need a restart", "keys", strings.Join(keys, ","))
 	}
 	d.logger.Info("reloaded the configuration", "memory_cap", bytesize.Size(d.capBytes.Load()).String())

@@ -53,7 +53,7 @@ func (d *Daemon) findMember(call adminCall, node uint32) *view.Member {
 
 // requestNodeStatus answers call with the status of node.
 func (d *Daemon) requestNodeStatus(call adminCall, node uint32) {
-	if node == 0 || node == d.config.Node {
+	if node == 0 || node == d.getNode() {
 		call.finishAsync(func(context.Context) (any, error) {
 			status, err := d.GetNodeStatus()
 			return call.client.restrictStatus(status), err
@@ -73,7 +73,7 @@ func (d *Daemon) requestDrain(call adminCall, node uint32, action string) {
 	// A drain can take hours, during which it must not keep other calls waiting.
 	d.buffers.adminBytes -= call.chargedBytes
 	call.chargedBytes = 0
-	if node == d.config.Node {
+	if node == d.getNode() {
 		d.handleDrainRequest(call, action)
 		return
 	}
@@ -119,7 +119,7 @@ func (d *Daemon) sendRemoteDrain(ctx context.Context, member *view.Member, actio
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	request := remoteDrain{SourceNode: d.config.Node, Incarnation: member.Incarnation, Action: action}
+	request := remoteDrain{SourceNode: d.getNode(), Incarnation: member.Incarnation, Action: action}
 	_, err = conn.Write([]byte{drainQuery})
 	if err := cmp.Or(err, json.NewEncoder(conn).Encode(request)); err != nil {
 		return answer, err

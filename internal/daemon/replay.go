@@ -130,7 +130,7 @@ func (d *Daemon) applyViewToReplay() {
 	if state.phase == replayFinished || state.phase == replayAwaitingPeers || state.phase == replayAwaitingUnfencing {
 		return
 	}
-	predecessor := d.view.FindPredecessor(d.view.FindNode(d.config.Node).ID)
+	predecessor := d.view.FindPredecessor(d.view.FindNode(d.getNode()).ID)
 	switch {
 	case predecessor == nil && state.phase == replayUndecided:
 		d.finishReplay()

@@ -45,7 +45,7 @@ func (d *Daemon) recordMemoryUsage(isFinal bool) {
 	}
 	next := memoryRecord{Incarnation: d.incarnation, CapBytes: d.capBytes.Load(), RequesterBytes: d.engine.GetStatistics().RequesterBytes}
 	for index := range d.view.Members {
-		if member := &d.view.Members[index]; member.Node != d.config.Node && member.Successor == 0 {
+		if member := &d.view.Members[index]; member.Node != d.getNode() && member.Successor == 0 {
 			next.PeerCaps = append(next.PeerCaps, member.CapBytes)
 			next.PeerRacks, next.PeerSites = append(next.PeerRacks, member.Rack), append(next.PeerSites, member.Site)
 		}

@@ -34,7 +34,7 @@ const (
 func (d *Daemon) GetNodeStatus() (wire.NodeStatus, error) {
 	local := d.runner.GetOwnStatus()
 	status := wire.NodeStatus{
-		Node: d.config.Node, Name: d.config.Name, Address: d.config.Address, Incarnation: d.incarnation,
+		Node: d.getNode(), Name: d.config.Name, Address: d.config.Address, Incarnation: d.incarnation,
 		Role: d.config.Role.String(), Rack: d.config.Rack, Site: d.config.Site, Version: d.version,
 		IsVoter: local.IsVoter, CapBytes: d.capBytes.Load(), Error: local.WaitReason,
 		Process: readProcessStatus(d.startTime),
@@ -143,7 +143,7 @@ func (d *Daemon) collectClusterStatus(members []view.Member) (wire.ClusterStatus
 	queried := make([]wire.NodeStatus, len(members))
 	forEachConcurrently(len(members), func(index int) {
 		member := &members[index]
-		if member.Node == d.config.Node {
+		if member.Node == d.getNode() {
 			return
 		}
 		answer, err := d.statusPool.queryNode(ctx, member.Address)
@@ -160,7 +160,7 @@ func (d *Daemon) collectClusterStatus(members []view.Member) (wire.ClusterStatus
 	})
 	queries.Wait()
 	own, err := d.GetNodeStatus()
-	summary.Node = d.config.Node
+	summary.Node = d.getNode()
 	return mergeStatus(summary.ClusterStatus, own, append(answers, queried...)), err
 }
 

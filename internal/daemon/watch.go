@@ -10,23 +10,27 @@ import (
 // maxPastEventCount bounds the changes of membership that are kept for watchers which resume after a restart.
 const maxPastEventCount = 512
 
-// startWatching subscribes the client. Unless firstEpoch is zero, it first gets the changes from that epoch on.
-func (c *client) startWatching(call adminCall, firstEpoch uint32) {
+// startWatching subscribes the client. Unless start is zero, it first gets the changes from there on.
+func (c *client) startWatching(call adminCall, start wire.WatchStart) {
 	d := c.daemon
 	if !c.isWatching {
-		c.isWatching, c.firstWatchedEpoch = true, firstEpoch
+		c.isWatching, c.watchStart = true, start
 		c.sendPastEvents()
 	}
 	var answer wire.WatchStart
 	if c.version >= wire.ReplayVersion && d.view != nil {
-		answer.FirstEpoch = d.view.Epoch + 1
+		if answer.FirstEpoch = d.view.Epoch + 1; len(d.pastEvents) > 0 {
+			answer.FirstVersion = d.pastEvents[len(d.pastEvents)-1].Version + 1
+		}
 	}
 	call.finish(codec.EncodeJSON(&answer), nil)
 }
 
 func (c *client) sendPastEvents() {
 	for _, event := range c.daemon.pastEvents {
-		if c.firstWatchedEpoch != 0 && event.Epoch >= c.firstWatchedEpoch {
+		start := c.watchStart
+		if start.FirstVersion != 0 && event.Version >= start.FirstVersion ||
+			start.FirstVersion == 0 && start.FirstEpoch != 0 && event.Epoch >= start.FirstEpoch {
 			c.sendEvent(&wire.Event{Type: wire.EventMembership, Payload: codec.EncodeJSON(&event)})
 		}
 	}
@@ -35,7 +39,9 @@ func (c *client) sendPastEvents() {
 // truncateEvents replaces the oldest of events with a marker, so that at most maxPastEventCount remain.
 func truncateEvents(events []wire.MembershipEvent) []wire.MembershipEvent {
 	for ; len(events) > maxPastEventCount; events = events[1:] {
-		events[1] = wire.MembershipEvent{Type: wire.MembershipIncomplete, Epoch: max(events[0].Epoch, events[1].Epoch)}
+		events[1] = wire.MembershipEvent{
+			Type: wire.MembershipIncomplete, Epoch: max(events[0].Epoch, events[1].Epoch), Version: max(events[0].Version, events[1].Version),
+		}
 	}
 	return events
 }

@@ -32,7 +32,9 @@ type Config struct {
 	// ClusterID derives from the present key. The one on the disk has precedence; see identity.go.
 	ClusterID string
 	Node      uint32
-	Name      string
+	// IsNodeAutomatic has the coordinator number this worker. Node must be zero.
+	IsNodeAutomatic bool
+	Name            string
 	// Release is the version of the program, for display.
 	Release string
 	// Role, Rack and Site are those of view.Member.
@@ -144,7 +146,9 @@ func (c *Config) Validate() error {
 	switch {
 	case c.ClusterID == "":
 		return errors.New("cluster ID is empty")
-	case c.Node == 0:
+	case c.IsNodeAutomatic && c.Role != view.RoleWorker:
+		return errors.New("only a worker can get its node number from the cluster")
+	case c.Node == 0 && !c.IsNodeAutomatic:
 		return errors.New("node number is 0: numbers start at 1")
 	case c.Incarnation == 0:
 		return errors.New("incarnation is 0")
@@ -156,7 +160,7 @@ func (c *Config) Validate() error {
 
 func (c *Config) newJoinRequest() *joinRequest {
 	return &joinRequest{
-		Name: c.Name, Release: c.Release, Rack: c.Rack, Site: c.Site, CapBytes: c.CapBytes, FailureTimeout: c.FailureTimeout, Fence: c.Fence,
+		IsNodeAutomatic: c.IsNodeAutomatic, Name: c.Name, Release: c.Release, Rack: c.Rack, Site: c.Site, CapBytes: c.CapBytes, FailureTimeout: c.FailureTimeout, Fence: c.Fence,
 	}
 }
 

@@ -84,6 +84,7 @@ type coordinator struct {
 	// shardless lists the members whose shards this coordinator has moved away for memory.
 	shardless []view.MemberID
 	workers   workerPlanner
+	numbers   numberPool
 	// jobReporters has the other members whose last renewal lists a running fence program.
 	jobReporters map[view.MemberID]*session
 }
@@ -238,6 +239,10 @@ func (c *coordinator) handleMessage(message *Message) {
 
 func (c *coordinator) handleRenewal(message *Message) {
 	r, current := message.Renewal, c.getState()
+	if cause := c.findCommittedDeath(message); cause != "" { // Its state may be from a lost part of the history.
+		c.reply(message, &Message{Update: &update{Term: c.term, DeathCause: cause}})
+		return
+	}
 	if r.Version > current.Version {
 		return // A later term has begun.
 	}
@@ -277,6 +282,20 @@ func (c *coordinator) handleRenewal(message *Message) {
 	c.startSilenceChecks(r.Suspects...)
 	c.waiting = append(c.waiting, waitingRenewal{id: r.ID, renewal: r, receiptTime: c.now})
 	c.needsCheck = c.needsCheck || r.LeaseLeft < member.FailureTimeout/2
+}
+
+// findCommittedDeath returns the cause of the death of the worker that has sent the renewal in message, or "".
+func (c *coordinator) findCommittedDeath(message *Message) string {
+	if message.Role != view.RoleWorker {
+		return ""
+	}
+	if member := c.getState().FindMember(message.Renewal.ID); member != nil && member.Incarnation == message.Incarnation {
+		return member.Cause
+	}
+	if departed := c.getState().FindDeparture(message.From.Node, message.Incarnation); departed != nil {
+		return departed.Cause
+	}
+	return ""
 }
 
 func (s *session) noteRenewal(r *renewal, now time.Duration) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
@@ -140,6 +141,9 @@ func (c *coordinator) findPeer(node uint32) replicated.Peer {
 	}
 	if v := replicated.FindVoterOfNode(c.getState().Voters, node); v != nil {
 		return v.Peer
+	}
+	if join := c.joins[node]; join != nil && join.Role == view.RoleWorker {
+		return join.From
 	}
 	return replicated.Peer{Node: node, Address: c.addresses[node]}
 }

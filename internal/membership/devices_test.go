@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
@@ -39,8 +40,8 @@ func (s *simulator) startWrite(p *simProcess, stored *store.State) {
 	})
 }
 
-func (s *simulator) startJob(p *simProcess, started FenceJob) {
-	job := &simJob{FenceJob: started}
+func (s *simulator) startJob(p *simProcess, started fence.Job) {
+	job := &simJob{Job: started}
 	p.jobs[job.Target.Incarnation] = job
 	duration := s.minJobDuration + s.drawDuration(100*time.Millisecond)
 	if s.drawChance(s.jobFailureRate) {
@@ -55,16 +56,30 @@ func (s *simulator) startJob(p *simProcess, started FenceJob) {
 			s.checks.processes[job.Target.Incarnation].isPostFenceDone = true
 			s.finishJob(p, job, nil)
 		default:
-			s.powerOff(s.hosts[job.Target.Node-1])
+			s.powerOffTarget(job.Target)
 			s.finishJob(p, job, nil)
 		}
 	})
 }
 
+// powerOffTarget finds the machine by its ID if it has one, and otherwise stops the present machine with its name.
+func (s *simulator) powerOffTarget(target fence.Target) {
+	host := s.checks.processes[target.Incarnation].host
+	if target.MachineID != "" {
+		s.powerOff(host)
+		return
+	}
+	current := s.hosts[host.getPosition()-1]
+	if p := current.process; p != nil && p.host.node != target.Node && s.isMember(p) {
+		s.failf("the fence of node %d powers off the member on node %d", target.Node, p.host.node)
+	}
+	s.powerOff(current)
+}
+
 func (s *simulator) finishJob(p *simProcess, job *simJob, err error) {
 	if !job.hasEnded {
 		job.hasEnded = true
-		s.schedule(0, func() { s.step(p, func(m *Machine) { m.FinishJob(job.FenceJob, err) }) })
+		s.schedule(0, func() { s.step(p, func(m *Machine) { m.FinishJob(job.Job, err) }) })
 	}
 }
 

@@ -29,6 +29,8 @@ const (
 // The log may still lack changes that no surviving node has seen. None of those
 // admitted another node that has learned of it. findClientWaitCondition covers the
 // voter's own admissions, and resumption the other changes.
+//
+// A worker may have vanished for good, so each step waits for it only briefly. One that has not answered is declared dead.
 type diskCheck struct {
 	*Machine
 	log      *store.Log
@@ -46,6 +48,8 @@ type diskCheck struct {
 	laterNode uint32
 	// leaseExpiryTime follows the end of every lease of this node's earlier incarnations.
 	leaseExpiryTime time.Duration
+	// workerDeadline ends the current step's wait for the workers.
+	workerDeadline time.Duration
 }
 
 // resumption is what the first change after a diskCheck must do about lost changes.
@@ -54,6 +58,8 @@ type resumption struct {
 	isAlone bool
 	// expiredIncarnations had no lease, so a lost change may have released their locks.
 	expiredIncarnations []uint64
+	// silentWorkers have not confirmed the disk, so they may have seen changes that it lacks.
+	silentWorkers []uint64
 }
 
 func newDiskCheck(m *Machine, log *store.Log) *diskCheck {
@@ -61,7 +67,7 @@ func newDiskCheck(m *Machine, log *store.Log) *diskCheck {
 	requireSuccess(err) // The log was validated when it was decoded.
 	return &diskCheck{
 		Machine: m, log: log, position: log.GetPosition(), state: last, reports: map[uint32]*Message{},
-		seedNodes: map[string]uint32{}, leaseExpiryTime: m.now + m.config.FailureTimeout,
+		seedNodes: map[string]uint32{}, leaseExpiryTime: m.now + m.config.FailureTimeout, workerDeadline: m.now + m.config.FailureTimeout/2,
 	}
 }
 
@@ -84,7 +90,8 @@ func (d *diskCheck) hasAnswered(node uint32) bool {
 // listMissing returns the live members and the witnesses that have not answered in the current step.
 func (d *diskCheck) listMissing() (members []replicated.Peer, witnesses []string) {
 	for member := range d.state.AllRecords() {
-		if member.Stage == replicated.StageAlive && member.Node != d.config.Node && !d.hasAnswered(member.Node) {
+		if member.Stage == replicated.StageAlive && member.Node != d.config.Node && !d.hasAnswered(member.Node) &&
+			(!member.IsWorker() || d.now < d.workerDeadline) {
 			members = append(members, member.GetPeer())
 		}
 	}
@@ -142,7 +149,7 @@ func (d *diskCheck) advance() {
 		Record: store.WitnessRecord{Position: d.position, ReservedTerm: term + resumeTermMargin}, Epoch: epoch,
 	}
 	d.raiseIdleTerm(d.query.Record.ReservedTerm)
-	d.reservationSerial = d.disk.requestedSerial
+	d.reservationSerial, d.workerDeadline = d.disk.requestedSerial, d.now+d.config.FailureTimeout/2
 }
 
 // sendStoredReservation sends the queries of step 2 once this voter's disk has their term.
@@ -194,6 +201,11 @@ func (d *diskCheck) newResumption() resumption {
 	if d.provenance >= store.ProvenanceClosed || d.quorumRecord.wasDiskCurrent {
 		return result // No removal was lost.
 	}
+	for index := range d.state.Workers {
+		if worker := &d.state.Workers[index]; !d.hasAnswered(worker.Node) {
+			result.silentWorkers = append(result.silentWorkers, worker.Incarnation)
+		}
+	}
 	survivorCount := 0
 	for _, node := range slices.Sorted(maps.Keys(d.reports)) {
 		member, message := d.state.FindNode(node), d.reports[node]
@@ -233,11 +245,14 @@ func (d *diskCheck) describeWait() string {
 // applyResumption decides the deaths that the check before this coordinator's term has made necessary.
 func (c *coordinator) applyResumption() {
 	for member := range c.getState().AllRecords() {
-		if member.Incarnation == c.acknowledgedPredecessor {
+		switch {
+		case member.Incarnation == c.acknowledgedPredecessor:
 			c.decideDeath(member, "an operator has confirmed its fence")
 			c.sessions[member.ID].isAcknowledged = true
-		} else if slices.Contains(c.resumption.expiredIncarnations, member.Incarnation) {
+		case slices.Contains(c.resumption.expiredIncarnations, member.Incarnation):
 			c.decideDeath(member, "its lease expired while the only voter was down")
+		case slices.Contains(c.resumption.silentWorkers, member.Incarnation):
+			c.decideDeath(member, "it did not answer when the only voter checked its disk")
 		}
 	}
 }

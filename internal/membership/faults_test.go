@@ -89,6 +89,7 @@ func runRandomFaults(t *testing.T, seed uint64, isFromOneVoter bool, extraFaults
 	options.allowsSuccession, options.hasQuorumFile = seed >= firstSuccessionSeed, seed >= firstQuorumFileSeed
 	if seed >= firstWorkerSeed {
 		options.workerCount, options.allowsSuccession = 1+random.IntN(6), random.IntN(4) > 0
+		options.hasAutomaticNodes = random.IntN(2) == 0 && options.nodeCount >= simSeedCount
 		options.nodeCount, options.hasQuorumFile = options.nodeCount+options.workerCount, random.IntN(4) == 0
 	}
 	f := &faultInjector{simulator: newSimulator(t, options)}
@@ -190,7 +191,7 @@ func (f *faultInjector) restartCluster(*simHost) {
 	for _, host := range f.hosts {
 		stop(host)
 		f.schedule(f.drawDuration(3*time.Second), func() {
-			if host.process == nil {
+			if host.process == nil && slices.Contains(f.hosts, host) { // Its machine may have been replaced.
 				f.startProcess(host)
 			}
 		})

@@ -15,10 +15,7 @@ func (m *Machine) ListFenceMembers() (members []fence.Member, isFencePending boo
 		if member.Stage != replicated.StageAlive {
 			isFencePending = true
 		} else if len(member.Fence.Devices) > 0 {
-			target := fence.Target{
-				Node: member.Node, Name: member.Name, Address: member.Address, Incarnation: member.Incarnation,
-			}
-			members = append(members, fence.Member{Target: target, Config: *member.Fence})
+			members = append(members, fence.Member{Target: member.GetFenceTarget(), Config: *member.Fence})
 		}
 	}
 	return members, isFencePending

@@ -79,7 +79,8 @@ func (c *invariantChecker) checkResumption(p *simProcess) {
 	}
 	for member := range resumed.AllRecords() {
 		other := c.processes[member.Incarnation]
-		if m := &other.machine.member; other.host.process == other && member.Stage == replicated.StageAlive && m.state != nil && m.state.Version > resumed.Version {
+		if m := &other.machine.member; other.host.process == other && member.Stage == replicated.StageAlive && m.state != nil && m.state.Version > resumed.Version &&
+			!slices.Contains(p.machine.resumption.silentWorkers, member.Incarnation) {
 			c.failf("node %d resumed at version %d, and member %d has version %d", p.host.node, resumed.Version, member.Node, m.state.Version)
 		}
 	}
@@ -211,7 +212,8 @@ func (c *invariantChecker) checkProgress(old, current *replicated.Record, depart
 }
 
 func (c *invariantChecker) checkAdmission(applied *replicated.State, member *replicated.Record) {
-	if applied.FindNode(member.Node) != member {
+	isSame := func(other *replicated.Record) bool { return other.Incarnation == member.Incarnation }
+	if applied.FindNode(member.Node) != member || applied.FindRecord(isSame) != member {
 		c.failf("node %d has two members", member.Node)
 	}
 	for _, departed := range applied.Departures {
@@ -240,7 +242,7 @@ func (c *invariantChecker) checkView(p *simProcess, published *view.View) {
 		c.failf("node %d published epoch %d, which does not contain it", p.host.node, published.Epoch)
 	}
 	for _, earlier := range p.host.processes {
-		if earlier != p && !earlier.isReleased && c.canUseLocks(earlier) && c.findPredecessor(p, published) != earlier {
+		if earlier != p && !earlier.isReleased && earlier.machine.GetNode() == p.host.node && c.canUseLocks(earlier) && c.findPredecessor(p, published) != earlier {
 			c.failf("node %d published a view while its incarnation %d is unfenced", p.host.node, earlier.incarnation)
 		}
 		if earlier.view != nil && (published.Epoch < earlier.view.Epoch ||
@@ -259,7 +261,7 @@ func (c *invariantChecker) checkView(p *simProcess, published *view.View) {
 }
 
 // checkJob requires that the step before job is committed.
-func (c *invariantChecker) checkJob(job FenceJob) {
+func (c *invariantChecker) checkJob(job fence.Job) {
 	expectedStage := replicated.StageDead
 	if job.IsPostFence {
 		expectedStage = replicated.StageFenced

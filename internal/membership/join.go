@@ -30,6 +30,12 @@ type pendingJoin struct {
 
 func (c *coordinator) handleJoin(message *Message) {
 	current, node := c.getState(), message.From.Node
+	if message.Join.IsNodeAutomatic {
+		if assigned := c.numbers.assignNumber(c, message); assigned != node {
+			c.reply(message, &Message{JoinReply: &joinReply{Term: c.term, Node: assigned}})
+			return
+		}
+	}
 	c.announcement.noteAnswer(message.From.Address)
 	member := current.FindNode(node)
 	isAdmitted := member != nil && member.Incarnation == message.Incarnation
@@ -91,8 +97,10 @@ func (c *coordinator) findJoinWaitCondition(s *replicated.State, node uint32) st
 	case s.CountMembers() >= MaxMemberCount || isWorker && s.CountMembers() >= MaxMemberCount-reservedServerCount:
 		return fmt.Sprintf("the cluster has reached its limit of %d members, of which %d are reserved for servers",
 			MaxMemberCount, reservedServerCount)
-	case c.isJobReported(node) || c.mayHaveUnreportedAgent(s, node):
+	case c.mayRunAgentAgainst(s, new(s.FindLastDeparture(node)), node):
 		return fmt.Sprintf("an earlier coordinator may still run a fence agent against node %d", node)
+	case c.findReuseWaitCondition(s, join) != "":
+		return c.findReuseWaitCondition(s, join)
 	case isWorker:
 		return cmp.Or(c.workers.findWaitCondition(s, join), c.findCapWaitCondition(s, node), c.findRejoinWaitCondition(join),
 			c.findWitnessWaitCondition(node))
@@ -131,28 +139,6 @@ func (c *coordinator) findCapWaitCondition(s *replicated.State, node uint32) str
 		memberCount++
 	}
 	return describeDeficit(smallestNode, smallestBytes, memberCount)
-}
-
-// mayHaveUnreportedAgent reports whether a node that has not been heard in this
-// term can, as an earlier coordinator, still be running an agent against node.
-func (c *coordinator) mayHaveUnreportedAgent(s *replicated.State, node uint32) bool {
-	isUnheardMember := func(member replicated.Record) bool {
-		other := c.sessions[member.ID]
-		return other != nil && other.createTime == c.startTime && (other.renewal == nil || other.renewal.Term != c.term)
-	}
-	isUnheardVoter := func(v replicated.Voter) bool {
-		// A stopped voter may never answer. It runs an agent only if it froze while it waited to exit.
-		hasExited := v.IsStopped && c.now >= c.startTime+c.config.FailureTimeout
-		return v.ID != c.replica.id && v.Node != node && c.voterContacts[v.ID].incarnation == 0 && !hasExited
-	}
-	departed := s.FindLastDeparture(node)
-	// An agent starts only in an earlier term, and a deposed coordinator steps down within two failure timeouts.
-	lastStartTime := c.startTime
-	if removalTime, isKnown := c.replica.changeTimes.removals[departed.Incarnation]; isKnown {
-		lastStartTime = min(lastStartTime, removalTime+2*c.config.FailureTimeout)
-	}
-	return c.now < lastStartTime+departed.AgentTimeout &&
-		(slices.ContainsFunc(s.Members, isUnheardMember) || slices.ContainsFunc(s.Voters, isUnheardVoter))
 }
 
 func (c *coordinator) isExpired(join *pendingJoin) bool {

@@ -43,9 +43,9 @@ func (d *diskCheck) runLostPostFence() (isDone bool) {
 	progress, incarnation := &d.lostPostFence, d.findLostIncarnation()
 	if incarnation != 0 && progress.incarnation == 0 && d.now >= progress.retryTime {
 		progress.incarnation, d.runningJobs[incarnation] = incarnation, d.config.Node
-		d.output.StartedJobs = append(d.output.StartedJobs, FenceJob{
+		d.output.StartedJobs = append(d.output.StartedJobs, fence.Job{
 			IsPostFence: true, Config: d.config.Fence,
-			Target: fence.Target{Node: d.config.Node, Name: d.config.Name, Address: d.config.Address, Incarnation: incarnation},
+			Target: fence.Target{Node: d.config.Node, Name: d.config.Name, Address: d.config.Address, Incarnation: incarnation, MachineID: d.config.Fence.MachineID},
 		})
 	}
 	return incarnation == 0 && progress.incarnation == 0

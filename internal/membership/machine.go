@@ -12,6 +12,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/quorumfile"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
@@ -32,7 +33,7 @@ type Output struct {
 	QuorumUpdate *quorumfile.Update
 	// StartedJobs must each be run and answered with Machine.FinishJob, also
 	// after their Target.Incarnation has appeared in CanceledJobs.
-	StartedJobs  []FenceJob
+	StartedJobs  []fence.Job
 	CanceledJobs []uint64
 
 	// View is a new view that contains this incarnation, or nil.
@@ -132,7 +133,7 @@ type Machine struct {
 	// maxJoinerNode is the highest node number in the join requests of the period that ends at joinerDeadline.
 	maxJoinerNode  int
 	joinerDeadline time.Duration
-	// runningJobs has the node of each incarnation for which a FenceJob is unanswered.
+	// runningJobs has the node of each incarnation for which a fence.Job is unanswered.
 	runningJobs map[uint64]uint32
 	// inheritedJobs has those of an earlier term that are not canceled. See inheritedjobs.go.
 	inheritedJobs map[uint64]bool
@@ -150,6 +151,9 @@ func NewMachine(config Config, stored *store.State, seed uint64, now time.Durati
 	}
 	if stored == nil {
 		stored = &store.State{Node: config.Node}
+	}
+	if config.IsNodeAutomatic {
+		config.Node = stored.Node
 	}
 	if err := stored.CheckOwner(config.Node); err != nil {
 		return nil, err

@@ -205,6 +205,9 @@ func (m *member) handleMessage(message *Message) {
 		}
 	case message.Arrival != nil:
 		delete(m.redirects.deadlines, message.Incarnation)
+	case message.JoinReply != nil && message.JoinReply.Node != 0:
+		m.noteContact(message.From, message.JoinReply.Term)
+		m.adoptNumber(message.JoinReply.Node)
 	case message.JoinReply != nil:
 		m.noteContact(message.From, message.JoinReply.Term)
 		if m.id == 0 { // else the reply is late
@@ -222,6 +225,8 @@ func (m *member) handleMessage(message *Message) {
 			m.removalEpoch = message.JoinReply.RemovalEpoch
 			m.sendNow()
 		}
+	case message.Update != nil && message.Update.DeathCause != "" && message.ToIncarnation != 0:
+		m.endIncarnation(message.Update.DeathCause)
 	case message.Update != nil:
 		m.noteContact(message.From, message.Update.Term)
 		if message.From == m.target {
@@ -374,7 +379,7 @@ func (m *member) publishState(id view.MemberID) {
 		}
 		m.memberHost = m.config.Host
 		m.disk.requestWrite()
-		m.logger.Info("joined the cluster", "epoch", m.state.Epoch, "member_id", id)
+		m.logger.Info("joined the cluster", "epoch", m.state.Epoch, "member_id", id, "node_number", m.config.Node)
 	}
 	if m.policyPaused != m.state.PolicyPaused {
 		m.policyPaused, m.output.PolicyPaused = m.state.PolicyPaused, new(m.state.PolicyPaused)

@@ -149,6 +149,8 @@ type joinRequest struct {
 	CapBytes       int64         `json:"cap_bytes"`
 	FailureTimeout time.Duration `json:"failure_timeout"`
 	Fence          fence.Config  `json:"fence"`
+	// IsNodeAutomatic says that the sender's number is zero, or may be replaced.
+	IsNodeAutomatic bool `json:"automatic_node,omitempty"`
 	// SavedEpoch is the highest epoch on the node's disk.
 	SavedEpoch uint32 `json:"saved_epoch"`
 	// Stopped is the result of Config.ListStoppedIncarnations.
@@ -177,6 +179,8 @@ type joinRequest struct {
 type joinReply struct {
 	Term        uint64 `json:"term"`
 	Predecessor uint64 `json:"predecessor,omitempty"`
+	// Node, unless it is zero, is the number with which the receiver is to ask again. Only Term is set beside it.
+	Node uint32 `json:"node,omitempty"`
 	// RemovalEpoch is that of the view that removed the node's last incarnation after a fence, or zero.
 	RemovalEpoch        uint32 `json:"removal_epoch,omitempty"`
 	Reason              string `json:"reason"`
@@ -231,6 +235,8 @@ type update struct {
 	State   *replicated.State    `json:"state,omitempty"`
 	Changes []*replicated.Change `json:"changes,omitempty"`
 	Grant   *grant               `json:"grant,omitempty"`
+	// DeathCause, unless it is empty, says that the receiver's death is committed. Only Term is set beside it.
+	DeathCause string `json:"death_cause,omitempty"`
 	// shared, if set, has the same State and Changes.
 	shared *sharedDelta
 }
@@ -286,10 +292,13 @@ type Response struct {
 
 // Validate returns an error if a decoded value is inconsistent.
 func (m *Message) Validate() error {
-	if m.From.Node == 0 || m.From.Address == "" || m.Incarnation == 0 {
+	if m.From.Node == 0 && m.Role != view.RoleWorker || m.From.Address == "" || m.Incarnation == 0 {
 		return fmt.Errorf("sender with node number %d and incarnation %d is incomplete", m.From.Node, m.Incarnation)
 	}
 	errs := []error{checkLabel("address", m.From.Address)}
+	if m.Join != nil && (m.Join.IsNodeAutomatic && m.Role != view.RoleWorker || !m.Join.IsNodeAutomatic && m.From.Node == 0) {
+		errs = append(errs, errors.New("only a worker can join without a node number, and must then ask for one"))
+	}
 	if m.Join != nil {
 		errs = append(errs, m.Join.Validate())
 	}

@@ -30,6 +30,9 @@ func (d *draft) removeMember(member replicated.Record) {
 		JoinEpoch: member.JoinEpoch, JoinVersion: member.JoinVersion, Version: d.Version,
 		Cause: member.Cause, AgentTimeout: member.AgentTimeout, History: member.History,
 	})
+	if member.AgentTimeout != 0 {
+		d.departed[len(d.departed)-1].FenceScope = new(member.Fence.GetScope(member.GetFenceTarget()))
+	}
 }
 
 // getNextEpoch returns the epoch that the draft gets if it changes the view. An admission can raise it.

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -9,22 +8,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
-
-// FenceJob is one attempt to run a dead member's fence agents or the post-fence command.
-type FenceJob struct {
-	// IsPostFence selects the post-fence command instead of the agents.
-	IsPostFence bool
-	Config      fence.Config
-	Target      fence.Target
-}
-
-// Run runs the job's programs, and kills them if ctx ends.
-func (j FenceJob) Run(ctx context.Context) error {
-	if j.IsPostFence {
-		return fence.RunPostFenceCommand(ctx, j.Config, j.Target)
-	}
-	return fence.RunAgents(ctx, j.Config, j.Target)
-}
 
 // fenceProgress is the uncommitted progress of one removal. A new coordinator repeats the step.
 type fenceProgress struct {
@@ -41,7 +24,7 @@ func (p *fenceProgress) needsAgent() bool {
 }
 
 // FinishJob reports the result of a job from Output.StartedJobs.
-func (m *Machine) FinishJob(job FenceJob, err error) {
+func (m *Machine) FinishJob(job fence.Job, err error) {
 	delete(m.runningJobs, job.Target.Incarnation)
 	delete(m.inheritedJobs, job.Target.Incarnation)
 	if err == nil && !job.IsPostFence {
@@ -200,11 +183,9 @@ func (c *coordinator) startJobs() {
 		default:
 			s.attemptCount++
 			c.runningJobs[member.Incarnation] = member.Node
-			c.output.StartedJobs = append(c.output.StartedJobs, FenceJob{
+			c.output.StartedJobs = append(c.output.StartedJobs, fence.Job{
 				IsPostFence: needsPostFence, Config: config,
-				Target: fence.Target{
-					Node: member.Node, Name: member.Name, Address: member.Address, Incarnation: member.Incarnation,
-				},
+				Target: member.GetFenceTarget(), IsWorker: member.IsWorker(), IsRetry: s.lastError != "",
 			})
 		}
 	}

@@ -36,6 +36,7 @@ type simOptions struct {
 	seed                  uint64
 	nodeCount, voterCount int
 	// The last workerCount of the nodes are workers, in one site.
+	hasAutomaticNodes      bool
 	workerCount            int
 	method                 fence.Method
 	hasPostFence, hasDrift bool
@@ -60,6 +61,8 @@ type simulator struct {
 
 	eventCount uint64
 	wallOffset time.Duration
+	// retiredSeedCount further seeds answer nothing.
+	retiredSeedCount int
 	// keyClusterID is the cluster ID that derives from the present key.
 	keyClusterID string
 	// lossRate is the fraction of messages that are lost, duplicateRate of those
@@ -84,14 +87,18 @@ type simulator struct {
 
 // simHost is a machine. It outlives its daemons.
 type simHost struct {
-	node       uint32
-	address    string
-	role       view.Role
-	rack, site string
-	clockRate  float64
-	capBytes   int64 // or zero for 1 GiB
-	isOff      bool
-	process    *simProcess
+	// originalNode, unless it is zero, replaces node as the host's position in simulator.hosts, from 1.
+	originalNode    uint32
+	node            uint32
+	isNodeAutomatic bool
+	machineID       string
+	address         string
+	role            view.Role
+	rack, site      string
+	clockRate       float64
+	capBytes        int64 // or zero for 1 GiB
+	isOff           bool
+	process         *simProcess
 	// processes lists every incarnation so far.
 	processes []*simProcess
 	// productUUID is empty on the original hardware.
@@ -109,6 +116,8 @@ type simHost struct {
 	// hasRestoredDisk is set from restoreDisk until the node serves as a voter.
 	hasRestoredDisk bool
 }
+
+func (h *simHost) getPosition() uint32 { return cmp.Or(h.originalNode, h.node) }
 
 // simProcess is one incarnation and its clients.
 type simProcess struct {
@@ -144,7 +153,7 @@ type simProcess struct {
 }
 
 type simJob struct {
-	FenceJob
+	fence.Job
 	hasEnded bool
 }
 
@@ -188,6 +197,7 @@ func newSimulator(t testing.TB, options simOptions) *simulator {
 		host := &simHost{node: uint32(index + 1), address: fmt.Sprint("host-", index+1), clockRate: 1}
 		if index >= options.nodeCount-options.workerCount {
 			host.role, host.site = view.RoleWorker, "cloud"
+			host.isNodeAutomatic, host.originalNode = options.hasAutomaticNodes, host.node
 		}
 		if options.hasDrift {
 			host.clockRate = 0.95 + 0.1*float64(s.random.IntN(2))
@@ -315,7 +325,7 @@ func (s *simulator) isHealthy() bool {
 }
 
 func (s *simulator) readClock(host *simHost) time.Duration {
-	return time.Duration(host.node)*time.Hour + time.Duration(float64(s.now)*host.clockRate)
+	return time.Duration(host.getPosition())*time.Hour + time.Duration(float64(s.now)*host.clockRate)
 }
 
 func (s *simulator) getWallTime() time.Time { return simStartTime.Add(s.now + s.wallOffset) }
@@ -352,7 +362,7 @@ func (w traceWriter) Write(line []byte) (int, error) {
 func (s *simulator) newConfig(p *simProcess) Config {
 	host := p.host
 	config := Config{
-		ClusterID: s.keyClusterID, Node: host.node, Name: fmt.Sprint("name-", host.node), Incarnation: p.incarnation,
+		ClusterID: s.keyClusterID, Node: host.node, Name: fmt.Sprint("name-", host.getPosition()), Incarnation: p.incarnation,
 		Address: host.address, CapBytes: cmp.Or(host.capBytes, 1<<30), Fence: fence.Config{Method: s.method},
 		Role: host.role, Rack: host.rack, Site: host.site,
 		GetLoadReport: func() view.LoadReport { return p.report },
@@ -393,8 +403,17 @@ func (s *simulator) newConfig(p *simProcess) Config {
 	for _, seed := range s.hosts[:min(len(s.hosts), simSeedCount)] {
 		config.Seeds = append(config.Seeds, seed.address)
 	}
+	for index := range s.retiredSeedCount {
+		config.Seeds = append(config.Seeds, fmt.Sprint("retired-", index))
+	}
 	if s.method == fence.MethodAgent {
 		config.Fence.Devices = []fence.Device{{Agent: "agent", Timeout: cmp.Or(s.agentTimeout, simAgentTimeout), Parameters: map[string]string{"passwd": testSecret}}}
+	}
+	if config.IsNodeAutomatic = host.isNodeAutomatic; host.isNodeAutomatic {
+		config.Node = 0
+	}
+	if config.Fence.MachineID = host.machineID; host.machineID != "" && s.method == fence.MethodAgent {
+		config.Fence.Devices[0].Arguments = []string{"{machine_id}"}
 	}
 	if s.hasPostFence {
 		config.Fence.PostFenceCommand = []string{"replay"}
@@ -480,9 +499,13 @@ func (s *simulator) pauseProcess(host *simHost, duration time.Duration) {
 	}
 }
 
-func (s *simulator) isCut(from, to *simHost) bool { return s.cuts[[2]uint32{from.node, to.node}] }
+func getLinkKey(from, to *simHost) [2]uint32 {
+	return [2]uint32{from.getPosition(), to.getPosition()}
+}
 
-func (s *simulator) cutLink(from, to *simHost) { s.cuts[[2]uint32{from.node, to.node}] = true }
+func (s *simulator) isCut(from, to *simHost) bool { return s.cuts[getLinkKey(from, to)] }
+
+func (s *simulator) cutLink(from, to *simHost) { s.cuts[getLinkKey(from, to)] = true }
 
 // isolateHosts cuts both directions between side and all other hosts.
 func (s *simulator) isolateHosts(side ...*simHost) {
@@ -509,6 +532,9 @@ func (s *simulator) step(p *simProcess, input func(*Machine)) {
 	p.machine.SetTime(clock)
 	input(p.machine)
 	output := p.machine.Run()
+	if p.host.isNodeAutomatic {
+		p.host.node = p.machine.GetNode()
+	}
 	s.checks.checkStep(p, &output)
 	if p.view == nil && output.View != nil {
 		s.startReplay(p, output.View)

@@ -23,7 +23,7 @@ var workerOptions = simOptions{nodeCount: 25, workerCount: 20, voterCount: 3, al
 // checkWorkers checks what the engine expects of the change from previous to applied.
 func (c *invariantChecker) checkWorkers(previous, applied *replicated.State) {
 	for _, v := range applied.Voters {
-		if c.hosts[v.Node-1].role == view.RoleWorker {
+		if v.Node >= FirstAutomaticNode || c.hosts[v.Node-1].role == view.RoleWorker {
 			c.failf("worker %d is a voter", v.Node)
 		}
 	}
@@ -319,6 +319,18 @@ func TestWorkersOutliveStoppedServersWithoutAFence(t *testing.T) {
 	})
 }
 
+func TestOnlyVoterResumesWithoutVanishedWorkers(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 6, workerCount: 3, voterCount: 1}, func(s *simulator) {
+		s.powerOff(s.hosts[0])
+		s.powerOff(s.getLastHost())
+		s.startProcess(s.hosts[0])
+		s.waitUntil(30*time.Second, "the resumption", func() bool { return s.findCoordinator() != nil })
+		if s.measureRelease(s.getLastHost()); !s.isMember(s.hosts[4].process) {
+			s.failf("a running worker was removed")
+		}
+	})
+}
+
 func TestVoterCannotBecomeAWorker(t *testing.T) {
 	s := startSimulator(t, simOptions{nodeCount: 3, voterCount: 3})
 	host := s.hosts[2]
@@ -342,7 +354,7 @@ func TestFleet(t *testing.T) {
 	t.Parallel()
 	s := newSimulator(t, simOptions{
 		seed: *firstSeed, nodeCount: *fleetWorkerCount * 5 / 4, workerCount: *fleetWorkerCount, voterCount: 5, allowsSuccession: true,
-		method: fence.MethodAgent, shardCount: view.DefaultShardCount,
+		hasAutomaticNodes: true, method: fence.MethodAgent, shardCount: view.DefaultShardCount,
 	})
 	workers := s.listWorkerHosts()
 	for _, host := range s.hosts[:len(s.hosts)-len(workers)] {
@@ -404,7 +416,19 @@ func TestRandomFaultsWithWorkers(t *testing.T) {
 		f.keepActive(host)
 		f.stallHost(host, f.drawDuration(3*time.Second))
 	}
+	replaceWorker := func(f *faultInjector, host *simHost) {
+		if host.role == view.RoleWorker && host.getPosition() > simSeedCount { // A seed can be an only voter's witness.
+			replacement := f.replaceMachine(host)
+			if f.drawChance(0.5) {
+				replacement.machineID = fmt.Sprint("machine-", f.eventCount)
+			}
+			if f.drawChance(0.5) { // Its image has another machine's data directory.
+				replacement.disk.state.Store(f.getLastHost().disk.state.Load())
+			}
+			f.startProcess(replacement)
+		}
+	}
 	runEachSeed(t, nil, *seedCount/2, func(t *testing.T, seed uint64) {
-		runRandomFaults(t, firstWorkerSeed+seed, seed%8 == 0, loseWorkers, loseWorkers, cutSite, injectStall, injectStall, (*faultInjector).injectStop)
+		runRandomFaults(t, firstWorkerSeed+seed, seed%8 == 0, replaceWorker, replaceWorker, loseWorkers, loseWorkers, cutSite, injectStall, injectStall, (*faultInjector).injectStop)
 	})
 }

@@ -49,12 +49,16 @@ type AdminRequest struct {
 	Reason    string          `json:"reason,omitempty"`
 	// FirstEpoch, unless it is zero, makes AdminWatch also report the past changes from that epoch on.
 	FirstEpoch uint32 `json:"first_epoch,omitempty"`
+	// FirstVersion, unless it is zero, does so from that MembershipEvent.Version on instead.
+	FirstVersion uint64 `json:"first_version,omitempty"`
 }
 
 // WatchStart answers AdminWatch.
 type WatchStart struct {
 	// FirstEpoch is that of the next view. It is zero before ReplayVersion, or if the node has not joined.
 	FirstEpoch uint32 `json:"first_epoch,omitempty"`
+	// FirstVersion is above the version of each change so far, and not above that of the next.
+	FirstVersion uint64 `json:"first_version,omitempty"`
 }
 
 // IsOperatorCommand reports whether the request changes the cluster, and so needs an operator.

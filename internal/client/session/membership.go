@@ -18,7 +18,7 @@ type MembershipEvent struct {
 	Name string `json:"name"`
 	// Incarnation identifies one run of the node's daemon.
 	Incarnation uint64 `json:"incarnation"`
-	// Epoch is that of the first view with the change.
+	// Epoch is that of the first view with the change. The changes of workers start no epoch.
 	Epoch uint32 `json:"epoch"`
 	// Version is the index of the change in the membership log. It orders the changes of workers, which use no epoch.
 	Version uint64 `json:"version,omitempty"`
@@ -35,15 +35,15 @@ type membershipWatcher struct {
 
 // watchCursor is the position from which the next daemon continues the events. The client's mutex guards it.
 type watchCursor struct {
-	// epoch is zero if the position is unknown. events are those that have arrived of that epoch.
-	epoch  uint32
-	events []MembershipEvent
+	// start is zero if the position is unknown. events are those that have arrived of the change at start.
+	start  wire.WatchStart
+	events []wire.MembershipEvent
 }
 
 // advance reports whether event is new.
-func (w *watchCursor) advance(event MembershipEvent) bool {
-	if event.Epoch != w.epoch {
-		*w = watchCursor{epoch: event.Epoch}
+func (w *watchCursor) advance(event wire.MembershipEvent) bool {
+	if start := (wire.WatchStart{FirstEpoch: event.Epoch, FirstVersion: event.Version}); start != w.start {
+		*w = watchCursor{start: start}
 	} else if slices.Contains(w.events, event) {
 		return false
 	}
@@ -65,7 +65,7 @@ func (c *Client) WatchMembership(ctx context.Context) (<-chan MembershipEvent, e
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	c.mutex.Lock()
-	watcher.stop, c.watchCursor.epoch = cancel, cmp.Or(c.watchCursor.epoch, start.FirstEpoch)
+	watcher.stop, c.watchCursor.start = cancel, cmp.Or(c.watchCursor.start, start)
 	c.mutex.Unlock()
 	events := make(chan MembershipEvent)
 	go func() {
@@ -135,7 +135,7 @@ func (c *Client) forwardMembershipEvents(
 
 // publishMembershipEvent queues payload for every watcher. The caller holds the mutex.
 func (c *Client) publishMembershipEvent(payload []byte) error {
-	var event MembershipEvent
+	var event wire.MembershipEvent
 	if err := json.Unmarshal(payload, &event); err != nil {
 		return fmt.Errorf("decode a membership event: %w", err)
 	}
@@ -143,7 +143,9 @@ func (c *Client) publishMembershipEvent(payload []byte) error {
 		return nil
 	}
 	for watcher := range c.watchers {
-		watcher.events = append(watcher.events, event)
+		watcher.events = append(watcher.events, MembershipEvent{
+			Type: event.Type, Node: event.Node, Name: event.Name, Incarnation: event.Incarnation, Epoch: event.Epoch,
+		})
 		select {
 		case watcher.wakeup <- struct{}{}:
 		default:
@@ -159,13 +161,13 @@ func (c *Client) resumeWatchers() {
 		return
 	}
 	for watcher := range c.watchers {
-		if c.watchCursor.epoch == 0 && watcher.stop != nil { // It would miss events.
+		if c.watchCursor.start.FirstEpoch == 0 && watcher.stop != nil { // It would miss events.
 			watcher.stop()
 		}
 	}
 	entry := c.requests.allocateEntry(wire.RequestAdmin, completion{})
 	entry.answer = new([]byte)
-	command := wire.AdminRequest{Command: wire.AdminWatch, FirstEpoch: c.watchCursor.epoch}
+	command := wire.AdminRequest{Command: wire.AdminWatch, FirstEpoch: c.watchCursor.start.FirstEpoch, FirstVersion: c.watchCursor.start.FirstVersion}
 	payload, _ := json.Marshal(command) // The type always encodes.
 	c.output.append(&wire.Request{Type: wire.RequestAdmin, ID: entry.id, Payload: payload})
 }

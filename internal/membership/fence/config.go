@@ -86,6 +86,8 @@ type Traits struct {
 	HasPowerOn bool `json:"has_power_on,omitempty"`
 	// ReservationProgram reads the SCSI reservation that the agent relies on, or is empty.
 	ReservationProgram string `json:"reservation_program,omitempty"`
+	// KnowsMachine is set by CheckOwnPower if the device has reported the machine as on, and can confirm its deletion.
+	KnowsMachine bool `json:"knows_machine,omitempty"`
 }
 
 // Config says how one node is fenced.
@@ -97,6 +99,10 @@ type Config struct {
 	// and the node's locks are released once it has exited with status 0.
 	PostFenceCommand []string      `json:"post_fence_command,omitempty"`
 	PostFenceTimeout time.Duration `json:"post_fence_timeout,omitempty"`
+	// MachineID, unless it is empty, is an identity that no later machine has. Each device names the machine by it.
+	MachineID string `json:"machine_id,omitempty"`
+	// BatchSize, if it is above 1, is the number of machines that one run of the devices can fence.
+	BatchSize int `json:"batch_size,omitempty"`
 }
 
 // String returns the label of the device.
@@ -140,7 +146,7 @@ func (c Config) Validate() error {
 			return fmt.Errorf("the fence devices of group %q are not adjacent", device.Group)
 		}
 	}
-	return nil
+	return c.validateMachineID()
 }
 
 // GetAgentTimeout returns the longest time for which RunAgents can run.

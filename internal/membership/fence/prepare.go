@@ -41,7 +41,7 @@ func Prepare(ctx context.Context, config Config, target Target) (Config, error) 
 			hostError = cmp.Or(hostError, err)
 		}
 	}
-	if err := cmp.Or(config.checkAgentRoles(), config.CheckLength()); err != nil { // The metadata is known now.
+	if err := cmp.Or(config.checkAgentRoles(), config.CheckLength(), config.checkBatchAgents()); err != nil { // The metadata is known now.
 		return Config{}, fmt.Errorf("[fence]: %w", err)
 	}
 	if len(config.PostFenceCommand) > 0 && hostError == nil {

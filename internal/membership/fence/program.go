@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -37,16 +38,24 @@ func withKillTimeout(ctx context.Context, timeout time.Duration) (context.Contex
 func runProgram(
 	ctx context.Context, arguments []string, input string, target Target, timeout time.Duration,
 ) (string, error) {
+	var output limitedBuffer
+	err := runProgramWithOutputs(ctx, arguments, input, target, timeout, &output, &output)
+	return output.getText(), err
+}
+
+func runProgramWithOutputs(
+	ctx context.Context, arguments []string, input string, target Target, timeout time.Duration, stdout, stderr io.Writer,
+) error {
 	ctx, cancel := withKillTimeout(ctx, timeout)
 	defer cancel()
-	var output limitedBuffer
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Env = append(os.Environ(),
 		fmt.Sprint("LOFTLOCK_NODE=", target.Node),
 		"LOFTLOCK_NODE_NAME="+target.Name,
 		"LOFTLOCK_NODE_ADDRESS="+target.Address,
+		"LOFTLOCK_MACHINE_ID="+target.MachineID,
 		fmt.Sprint("LOFTLOCK_INCARNATION=", target.Incarnation))
-	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(input), &output, &output
+	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(input), stdout, stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	command.WaitDelay = pipeTimeout
@@ -61,7 +70,7 @@ func runProgram(
 	case ctx.Err() != nil:
 		err = context.Cause(ctx)
 	}
-	return output.getText(), err
+	return err
 }
 
 // limitedBuffer keeps the first maxOutputBytes bytes that are written to it.

@@ -1,10 +1,12 @@
 package fence
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"regexp"
@@ -25,13 +27,15 @@ var hypervisorAgentPattern = regexp.MustCompile(
 	`^fence_(nutanix_ahv|ovm|pve|rhevm|skalar|vbox|virsh|vmware.*|xenapi)$`)
 
 // Target identifies the incarnation that is fenced. Programs receive it in the
-// variables LOFTLOCK_NODE, LOFTLOCK_NODE_NAME, LOFTLOCK_NODE_ADDRESS and
-// LOFTLOCK_INCARNATION.
+// variables LOFTLOCK_NODE, LOFTLOCK_NODE_NAME, LOFTLOCK_NODE_ADDRESS,
+// LOFTLOCK_INCARNATION and LOFTLOCK_MACHINE_ID.
 type Target struct {
 	Node        uint32
 	Name        string
 	Address     string
 	Incarnation uint64
+	// MachineID is that of the Config. The target of a batch has only this field, as a list with commas.
+	MachineID string
 }
 
 // ExpandPlaceholders replaces {node}, {name} and {host} in text with the target's.
@@ -83,6 +87,7 @@ func RunPostFenceCommand(ctx context.Context, config Config, target Target) erro
 	for index, argument := range config.PostFenceCommand {
 		arguments[index] = target.ExpandPlaceholders(argument)
 	}
+	arguments = target.expandMachineID(arguments)
 	if output, err := runProgram(ctx, arguments, "", target, timeout); err != nil {
 		return fmt.Errorf("post_fence_command %q: %w%s", config.PostFenceCommand[0], err, quoteOutput(output))
 	}
@@ -136,7 +141,9 @@ func (d Device) fenceTarget(ctx context.Context, target Target) (mayBeSuspended 
 		action = actionOff
 	}
 	output, err := d.runAction(ctx, action, target)
-	if err != nil {
+	if err != nil && d.confirmDeletion(ctx, target) {
+		return true, nil // There is nothing to power on.
+	} else if err != nil {
 		return false, err
 	}
 	if d.Group != "" && strings.Contains(output, rebootMessage) {
@@ -153,12 +160,22 @@ func (d Device) runAction(ctx context.Context, action string, target Target) (ou
 	if d.SealedParameters != nil {
 		return "", errSealed
 	}
-	arguments := append([]string{d.Agent}, d.Arguments...)
+	arguments := append([]string{d.Agent}, target.expandMachineID(d.Arguments)...)
 	output, err = runProgram(ctx, arguments, d.formatInput(action, target), target, d.getTimeout())
 	if err != nil {
 		return output, fmt.Errorf("%w%s", err, quoteOutput(d.sanitizeOutput(ctx, output, target)))
 	}
 	return output, nil
+}
+
+// scanAction runs the agent once, and passes each line of its standard output to handleLine.
+func (d Device) scanAction(ctx context.Context, action string, target Target, handleLine func(string)) error {
+	var output bytes.Buffer
+	err := runProgramWithOutputs(ctx, []string{d.Agent}, d.formatInput(action, target), target, d.getTimeout(), &output, io.Discard)
+	for line := range strings.Lines(output.String()) {
+		handleLine(line)
+	}
+	return err
 }
 
 // formatInput returns the agent's standard input. The last duplicate of a key
@@ -170,7 +187,7 @@ func (d Device) formatInput(action string, target Target) string {
 	}
 	fmt.Fprintf(&input, "node=%d\nincarnation=%d\n", target.Node, target.Incarnation)
 	for _, key := range slices.Sorted(maps.Keys(d.Parameters)) {
-		fmt.Fprintf(&input, "%s=%s\n", key, d.Parameters[key])
+		fmt.Fprintf(&input, "%s=%s\n", key, strings.ReplaceAll(d.Parameters[key], machineIDPlaceholder, target.MachineID))
 	}
 	fmt.Fprintf(&input, "action=%s\n", action)
 	return input.String()

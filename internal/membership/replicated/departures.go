@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
 // MinDepartureCount departures of each role stay in the state after Header.ExpiredVersion has passed them.
@@ -29,6 +30,8 @@ type Departure struct {
 	Cause        string          `json:"cause,omitempty"`
 	AgentTimeout time.Duration   `json:"agent_timeout,omitempty"`
 	History      *FailureHistory `json:"history,omitempty"`
+	// FenceScope is set with AgentTimeout, which is zero unless an earlier coordinator may still run an agent.
+	FenceScope *fence.Scope `json:"fence_scope,omitempty"`
 }
 
 // FindDeparture returns the departure of the given incarnation of node, or nil.

@@ -100,6 +100,11 @@ func (r *Record) HasSameView(other *Record) bool {
 // GetPeer returns the member's node and address.
 func (r *Record) GetPeer() Peer { return Peer{Node: r.Node, Address: r.Address} }
 
+// GetFenceTarget returns the member as the target of fence programs. The record must have its secrets.
+func (r *Record) GetFenceTarget() fence.Target {
+	return fence.Target{Node: r.Node, Name: r.Name, Address: r.Address, Incarnation: r.Incarnation, MachineID: r.Fence.MachineID}
+}
+
 // IsUnstable reports whether the member has been demoted repeatedly. It owns no shards while a stable member can.
 func (r *Record) IsUnstable() bool { return r.RecentDemotionCount > 1 }
 

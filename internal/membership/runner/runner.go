@@ -27,8 +27,6 @@ const (
 	statusTimeout = time.Second
 	// idleTimeoutFactor failure timeouts pass between two searches for idle connections.
 	idleTimeoutFactor = 3
-	// maxConcurrentJobs bounds the fence programs that run at the same time.
-	maxConcurrentJobs = 64
 )
 
 // ErrClosed is returned by the methods of a closed Runner.
@@ -70,24 +68,24 @@ type Runner struct {
 	messenger   *transport.Messenger
 	quorumFile  *quorumfile.File
 	clusterSize atomic.Int64
-	// stopped ends with Close. tasks counts the disk write and the fence jobs.
-	stopped  context.Context
-	stop     context.CancelFunc
-	tasks    sync.WaitGroup
-	jobSlots chan struct{}
+	node        atomic.Uint32
+	// stopped ends with Close. tasks counts the disk writes.
+	stopped context.Context
+	stop    context.CancelFunc
+	tasks   sync.WaitGroup
+	fences  *fence.Executor
 	// ended is closed once the incarnation has left, or death is set.
 	ended chan struct{}
 	death error
 	// loadError describes the damaged file that the node started without, or is nil.
 	loadError error
 
-	mutex      sync.Mutex
-	machine    *membership.Machine
-	isClosed   bool
-	timer      *time.Timer
-	deadline   time.Duration
-	cancelJobs map[uint64]context.CancelFunc
-	responses  map[uint64]chan membership.Response
+	mutex     sync.Mutex
+	machine   *membership.Machine
+	isClosed  bool
+	timer     *time.Timer
+	deadline  time.Duration
+	responses map[uint64]chan membership.Response
 }
 
 // Start opens the node's storage and begins to join the cluster.
@@ -108,8 +106,8 @@ func Start(config Options) (*Runner, error) {
 		config.Storage = storage
 	}
 	r := &Runner{
-		config: config, jobSlots: make(chan struct{}, maxConcurrentJobs), ended: make(chan struct{}),
-		cancelJobs: map[uint64]context.CancelFunc{}, responses: map[uint64]chan membership.Response{},
+		config: config, ended: make(chan struct{}),
+		responses: map[uint64]chan membership.Response{},
 	}
 	stored, err := config.Storage.Load()
 	if errors.Is(err, store.ErrDamaged) { // An empty disk counts for no quorum, so this is safe.
@@ -132,11 +130,17 @@ func Start(config Options) (*Runner, error) {
 		return nil, errors.Join(err, config.Storage.Close())
 	}
 	r.stopped, r.stop = context.WithCancel(context.Background())
+	r.fences = fence.NewExecutor(r.stopped, func(job fence.Job, err error) {
+		r.step(func(m *membership.Machine) { m.FinishJob(job, err) })
+	})
 	r.messenger = r.newMessenger()
 	r.timer = time.AfterFunc(time.Hour, func() { r.step(func(*membership.Machine) { r.deadline = 0 }) })
 	r.step(func(*membership.Machine) {})
 	return r, nil
 }
+
+// GetNode returns the result of Machine.GetNode. It takes no mutex.
+func (r *Runner) GetNode() uint32 { return r.node.Load() }
 
 // HandleConnection is the transport.Handler of transport.ChannelMembership.
 func (r *Runner) HandleConnection(ctx context.Context, conn *transport.Conn) {
@@ -195,6 +199,7 @@ func (r *Runner) Close() error {
 	r.stop()
 	r.messenger.Close()
 	r.tasks.Wait()
+	r.fences.Wait()
 	return r.config.Storage.Close()
 }
 
@@ -271,7 +276,7 @@ func (r *Runner) FenceNode(ctx context.Context, node uint32, cause string) (inca
 // AcknowledgeFence confirms, on an operator's word, that the dead member with
 // the given node number is fenced. It returns once that is committed.
 func (r *Runner) AcknowledgeFence(ctx context.Context, node uint32) error {
-	isOnlyVoter := node != r.config.Node && slices.Equal(r.GetLocalStatus().Voters, []uint32{node})
+	isOnlyVoter := node != r.GetNode() && slices.Equal(r.GetLocalStatus().Voters, []uint32{node})
 	if isOnlyVoter { // No election can follow, so a longer wait would not help.
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, r.config.FailureTimeout/2)
@@ -380,6 +385,7 @@ func (r *Runner) step(input func(*membership.Machine)) {
 	input(r.machine)
 	output := r.machine.Run()
 
+	r.node.Store(r.machine.GetNode())
 	r.clusterSize.Store(int64(r.machine.EstimateClusterSize()))
 	for _, message := range output.Messages {
 		if message.RequiresDial {
@@ -395,13 +401,11 @@ func (r *Runner) step(input func(*membership.Machine)) {
 		})
 	}
 	r.accessQuorumFile(&output)
-	for _, job := range output.StartedJobs {
-		r.startJob(job)
+	if len(output.StartedJobs) > 0 {
+		r.fences.Submit(output.StartedJobs)
 	}
 	for _, incarnation := range output.CanceledJobs {
-		if cancel := r.cancelJobs[incarnation]; cancel != nil {
-			cancel()
-		}
+		r.fences.Cancel(incarnation)
 	}
 	r.publish(&output)
 	if output.Deadline != r.deadline {
@@ -423,21 +427,6 @@ func (r *Runner) accessQuorumFile(output *membership.Output) {
 			r.step(func(m *membership.Machine) { m.FinishQuorumUpdate(err) })
 		})
 	}
-}
-
-func (r *Runner) startJob(job membership.FenceJob) {
-	ctx, cancel := context.WithCancel(r.stopped)
-	r.cancelJobs[job.Target.Incarnation] = cancel
-	r.tasks.Go(func() {
-		defer cancel()
-		r.jobSlots <- struct{}{}
-		err := job.Run(ctx)
-		<-r.jobSlots
-		r.step(func(m *membership.Machine) {
-			delete(r.cancelJobs, job.Target.Incarnation)
-			m.FinishJob(job, err)
-		})
-	})
 }
 
 func (r *Runner) publish(output *membership.Output) {

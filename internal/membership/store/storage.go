@@ -51,7 +51,7 @@ func (s *State) Validate() error {
 
 // CheckOwner returns an error unless the state belongs to node.
 func (s *State) CheckOwner(node uint32) error {
-	if s.Node != node {
+	if s.Node != node && s.Node != 0 { // Zero is a worker that has not been numbered.
 		return fmt.Errorf("the data directory belongs to node %d, not to node %d", s.Node, node)
 	}
 	return nil

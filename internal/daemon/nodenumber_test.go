@@ -1,0 +1,35 @@
+package daemon
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/membership"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+func TestClientsOfAnAutomaticWorkerLearnItsFinalNumber(t *testing.T) {
+	configs := createConfigs(t, 3)
+	settings := *configs[0]
+	settings.Node, settings.IsNodeAutomatic, settings.Role = 0, true, view.RoleWorker
+	settings.Address, settings.Listen, settings.DataDirectory = config.Automatic, "127.0.0.1:0", t.TempDir()
+	settings.Socket.Path = filepath.Join(settings.DataDirectory, "socket")
+	worker := startDaemon(t, &settings)
+	if refusal := dialDaemon(t, worker).expectEvent(wire.EventFatal); !strings.Contains(string(refusal.Payload), "none of the seeds") {
+		t.Errorf("refusal = %q, expected the reason for which the worker has not joined", refusal.Payload)
+	}
+
+	server := connectClient(t, startDaemons(t, configs)[0])
+	waitForClose(t, "the worker is ready", worker.Ready())
+	client := dialDaemon(t, worker)
+	client.sendRequest(wire.Request{Type: wire.RequestHello, MinVersion: 1, MaxVersion: 9})
+	if welcome := client.expectEvent(wire.EventWelcome); welcome.Node != membership.FirstAutomaticNode {
+		t.Errorf("the welcome has node %d, expected %d", welcome.Node, membership.FirstAutomaticNode)
+	}
+	client.acquireLock("frame")
+	server.sendLock("frame", wire.FlagTry)
+	server.expectFailure(wire.StatusWouldBlock)
+}

@@ -1,0 +1,91 @@
+package fence
+
+import (
+	"log/slog"
+	"path/filepath"
+	"testing"
+)
+
+func TestProgramsReceiveMachineIDs(t *testing.T) {
+	agent := writeScript(t, `echo "$#:$*:$LOFTLOCK_MACHINE_ID:$LOFTLOCK_NODE_NAME:$(sed -n 's/^ids=//p')" >log`)
+	config := Config{
+		Method: MethodAgent, MachineID: "i-1",
+		Devices:          []Device{{Agent: agent, Arguments: []string{machineIDPlaceholder}, Parameters: map[string]string{"ids": machineIDPlaceholder}}},
+		PostFenceCommand: []string{agent, "id=" + machineIDPlaceholder},
+	}
+	first := Job{Config: config, Target: Target{Name: "first", MachineID: "i-1"}}
+	postFence, batched := first, first
+	postFence.IsPostFence, batched.Config.BatchSize = true, 2
+	for expected, jobs := range map[string][]Job{
+		"1:i-1:i-1:first:i-1\n":        {first},
+		"1:id=i-1:i-1:first:\n":        {postFence},
+		"2:i-1 i-2:i-1,i-2::i-1,i-2\n": {batched, {Target: Target{MachineID: "i-2"}}},
+	} {
+		if err := (&batch{jobs: jobs}).mergeJobs().Run(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if actual := readFile(t, filepath.Dir(agent), "log"); actual != expected {
+			t.Errorf("the program received %q, expected %q", actual, expected)
+		}
+	}
+}
+
+func TestInvalidUseOfMachineIDsIsRefused(t *testing.T) {
+	named := []Device{{Agent: "true", Arguments: []string{machineIDPlaceholder}}}
+	clusterLabs := newMockAgent(t, "fence_cloud", `<parameters><parameter name="plug"/></parameters>`, "")
+	clusterLabs.Parameters = map[string]string{"plug": machineIDPlaceholder}
+	for expected, config := range map[string]Config{
+		"machine_id_file is not set":  {Devices: named},
+		"in no argument or parameter": {MachineID: "a", Devices: []Device{{Agent: "true"}}},
+		`machine ID "a,b" is invalid`: {MachineID: "a,b", Devices: named},
+		`machine ID "-a" is invalid`:  {MachineID: "-a", Devices: named},
+		"batch_size needs":            {BatchSize: 2, Devices: []Device{{Agent: "true"}}},
+		"batch_size is 1001":          {MachineID: "a", BatchSize: 1001, Devices: named},
+		"only a custom agent":         {MachineID: "a", BatchSize: 2, Devices: []Device{clusterLabs}},
+	} {
+		config.Method = MethodAgent
+		_, err := Prepare(t.Context(), config, testTarget)
+		checkErrorText(t, err, expected)
+	}
+}
+
+func TestOnlyAConfirmedDeletionIsAFence(t *testing.T) {
+	for name, test := range map[string]struct {
+		agentName, knownPlugs, laterPlugs, laterList string
+		isFenced                                     bool
+	}{
+		"deleted":            {"fence_vmware_rest", "render-7", "other", "echo other,", true},
+		"mistyped plug":      {"fence_vmware_rest", "other", "other", "echo other,", false},
+		"failing status":     {"fence_vmware_rest", "render-7", "other", "echo other,; echo Render-7,", false},
+		"listed late":        {"fence_vmware_rest", "render-7", "other", "seq 20000 | sed 's/$/,/'; echo render-7,", false},
+		"incomplete list":    {"fence_vmware_rest", "render-7", "render-7", "echo other,", false},
+		"failing list":       {"fence_vmware_rest", "render-7", "other", "echo other,; exit 1", false},
+		"lost permissions":   {"fence_vmware_rest", "render-7", "other", "true", false},
+		"unverified listing": {"fence_gce", "render-7", "other", "echo other,", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			agent := writeScript(t, `input=$(cat)
+				case $input in
+				*action=metadata*) echo '<resource-agent name="`+test.agentName+`"><parameters><parameter name="plug"/></parameters>
+					<actions><action name="off"/><action name="status"/></actions></resource-agent>' ;;
+				*action=list*) `+test.laterList+` ;;
+				*action=status*) grep -qx render-7 plugs && echo 'Status: ON' ;;
+				*) exit 1 ;;
+				esac`)
+			plugsPath := writeFile(t, filepath.Join(filepath.Dir(agent), "plugs"), test.knownPlugs)
+			unchecked := requirePrepared(t, Device{Agent: agent, Parameters: map[string]string{"plug": "{name}"}})
+			config := requirePrepared(t, Device{Agent: agent, Parameters: map[string]string{"plug": "{name}"}})
+			if err := CheckOwnPower(t.Context(), config, testTarget, slog.New(slog.DiscardHandler)); err != nil {
+				t.Fatal(err)
+			}
+			writeFile(t, plugsPath, test.laterPlugs)
+			if RunAgents(t.Context(), unchecked, testTarget) == nil {
+				t.Error("a device that has never reported the machine has confirmed its fence")
+			}
+			unchecked.InheritTraits(&config)
+			if err := RunAgents(t.Context(), unchecked, testTarget); (err == nil) != test.isFenced {
+				t.Errorf("RunAgents = %v, expected a fence: %t", err, test.isFenced)
+			}
+		})
+	}
+}
