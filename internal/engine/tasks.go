@@ -72,8 +72,8 @@ func (e *Engine) listForegroundTasks(turns *turnOrder) {
 	if turns.takeTurn(m.CanResumeQueues()) {
 		m.ResumeQueues()
 	}
-	if turns.takeTurn(r.CanReturnSlots()) {
-		r.ReturnSlots()
+	if turns.takeTurn(r.CanReturnResources()) {
+		r.ReturnResources()
 	}
 	if turns.takeTurn(m.CanResumeRecalls()) {
 		m.ResumeRecalls()

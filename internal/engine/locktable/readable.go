@@ -31,15 +31,3 @@ func (t *Table) FindReadableSlots(group arena.Cell, indexLimit int) peer.Slots {
 	}
 	return slots
 }
-
-// IsSlotReadable reports whether every resource of a group that shares a slot with the given one is readable.
-func (t *Table) IsSlotReadable(group arena.Cell, fileIndex uint16, kind resource.Kind) bool {
-	for index := fileIndex % peer.SlotsPerKind; index < resource.MaxFileCount; index += peer.SlotsPerKind {
-		for cell := t.files.GetFirst(hashFile(group, index)); cell != 0; cell = t.files.GetNext(cell) {
-			if file := t.getFile(cell); file.group == group && file.getIndex() == index && !t.isReadable(file, kind) {
-				return false
-			}
-		}
-	}
-	return true
-}

@@ -64,7 +64,6 @@ func (m *Master) acquire(
 	case !m.purgeBlockers(cell, owner, message):
 		return waitCondition{isPresent: true, list: &m.parked.forPurge}
 	}
-	previousLength := m.Cells.Len()
 	var answer peer.Answer // a composite literal would be built and then copied
 	answer.LockAddress, answer.WasParked = getFirstAddress(message), wasParked
 	answer.SetMode(&message.Acquisition, message.Items[0].Mode)
@@ -82,6 +81,7 @@ func (m *Master) acquire(
 		m.sendAnswer(owner, &answer)
 		return waitCondition{}
 	}
+	previousLength := m.Cells.Len()
 	cause := m.takeLocks(cell, groupCopy, owner, &message.Acquisition, &answer)
 	m.deleteSealIfUnused(cell, groupCopy, message.File.Index)
 	m.chargeCopy(cell, groupCopy, previousLength)
@@ -112,21 +112,23 @@ func (m *Master) prepareGroup(
 	if cause = m.checkClaim(cell, groupCopy, owner, acquisition); cause.isPresent {
 		return cause
 	}
-	current := m.findRound(cell, groupCopy)
+	current := m.findTerm(cell, groupCopy)
 	switch {
 	case acquisition.File.Index == resource.SealFileIndex:
 		return m.prepareSeal(cell, groupCopy, owner, acquisition, answer)
 	case acquisition.File.Index == resource.DelegationFileIndex:
-		if !m.canDelegate(cell, groupCopy, acquisition) && m.Table.FindLock(cell, owner, answer.LockID) == 0 {
+		if !m.canDelegate(cell, groupCopy) && m.Table.FindLock(cell, owner, answer.LockID) == 0 {
 			answer.Outcome = peer.OutcomeWouldBlock
 		}
 	case m.isRedirected(cell, groupCopy, acquisition.File):
-		if current != nil && groupCopy.flags&isSealed == 0 {
-			return m.awaitRoundEnd(cell, current) // as the request for the seal would
+		if current != nil && current.FindImported() != nil && groupCopy.flags&isSealed == 0 {
+			return m.awaitImportedDelegates(current) // as the request for the seal would
 		}
 		answer.Outcome = peer.OutcomeRedirected
 	case current != nil && acquisition.Range == nil && !m.isWaiting(cell, owner, answer.LockID):
+		previousLength := m.Cells.Len()
 		cause = m.prepareRequest(cell, current, owner, acquisition, answer)
+		m.chargeCopy(cell, groupCopy, previousLength)
 	}
 	if !cause.isPresent && m.Network.HasSilentMembers() && m.isBlockedBySilentHolder(cell, owner, acquisition) {
 		return waitCondition{isPresent: true, isSilent: true, list: &m.parked.forSilentHolders}
@@ -173,7 +175,7 @@ func (m *Master) takeLocks(
 		case resource.SealFileIndex:
 			network.Send(m.Network, owner, peer.Seal{LockAddress: answer.LockAddress, Filter: m.seals[cell]})
 		case resource.DelegationFileIndex:
-			m.grantDelegation(cell, groupCopy, lock, acquisition)
+			m.addDelegate(cell, groupCopy, lock)
 		default:
 			m.sendValue(answer.Reference, lock, network.Reply)
 		}

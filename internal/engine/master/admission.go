@@ -25,7 +25,7 @@ func countAcquisitionCells(acquisition *peer.Acquisition) int {
 		count += locktable.RangeLockCells
 	}
 	if acquisition.File.Index == resource.DelegationFileIndex {
-		count += roundCells + delegateCells
+		count += newDelegateCells
 	}
 	return count
 }

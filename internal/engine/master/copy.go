@@ -47,7 +47,7 @@ const (
 	isPinned copyFlags = 1 << iota
 	isListedAsIdle
 	isSealed
-	hasRound
+	hasTerm
 	keepsValues // the copy may have value blocks, and no takeover is possible
 	// The bits from writeScoreUnit up count down the requests that can be delegated, after one that cannot.
 	writeScoreUnit
@@ -149,7 +149,7 @@ func (m *Master) detachCopy(cell arena.Cell) {
 	}
 	m.endTransition(cell, MigrationAborted)
 	m.deleteSeal(cell, groupCopy)
-	m.deleteRound(cell, groupCopy)
+	m.deleteTerm(cell, groupCopy)
 	m.largeGroups.Remove(cell)
 	m.deleteClaim(cell)
 	m.Memory.MasteredCells -= int(groupCopy.CellCount) + group.CountCells()

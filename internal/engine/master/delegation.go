@@ -1,11 +1,9 @@
 package master
 
 import (
-	"slices"
-	"time"
-
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/delegation"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
@@ -13,74 +11,74 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// A master lets the nodes that read a group grant NL, CR and PR themselves, to requests that allow it. A node is a
-// delegate for as long as it holds the group's delegation lock, so delegations move and end with the other locks.
+// A master lets the nodes that read a resource grant NL, CR and PR on it themselves, to requests that allow it. A node is
+// a delegate for as long as it holds the group's delegation lock, so delegations move and end with the other locks.
+// It gets each resource with the answer to its first request for it, and popular ones ahead of that.
 //
-// A round of delegation has one sequence number, above that of every earlier grant, which all of its grants carry. A
-// request that conflicts with PR or needs its own number first recalls its resource's slot from every delegate,
-// which registers its locks there. The lock table then has all holders, and decides as for any other resource.
+// A delegated resource has one sequence number, above that of every earlier grant, which all of its grants carry. A
+// request that conflicts with PR or needs its own number first recalls the resource from its holders, which register
+// their locks on it. The lock table then has all locks, and decides as for any other resource. See recall.go.
 
 const (
-	// The memory of a round and of each of its delegates.
-	roundCells    = 17
-	delegateCells = 8
-
 	// A request that cannot be delegated keeps the group from being offered for about twice maxWriteScore that can.
+	// Once the group has delegates, only a request that recalls a resource counts, and keeps further ones from being opened.
 	maxWriteScore = 7
-	// A kind that is recalled more than maxRecallCount times within recallPeriod is recalled as a whole.
-	maxRecallCount = 4
-	recallPeriod   = 2 * time.Second
-	// A round ends, so that the next can delegate its recalled slots again, once they
-	// have had missesPerDelegate requests for each delegate that did not need the master.
-	missesPerDelegate = 8
+	// The terms of a node take at most 1/capPerTermBytes of its cap.
+	capPerTermBytes = 32
+	// maxReadAheadBytes bounds one peer.Delegation.
+	maxReadAheadBytes = 4 << 10
 )
 
-var delegationFile = resource.File{Index: resource.DelegationFileIndex}
+var (
+	delegationFile = resource.File{Index: resource.DelegationFileIndex}
+	// newDelegateCells is the most that a delegation lock adds to the terms.
+	newDelegateCells = store.CountHeapCells(delegation.MinTermBytes) + delegation.SpareLockCount
+)
 
-type delegate struct {
-	member               view.MemberID
-	lockID, refusalCount uint32
-	// The delegate has been told to keep at most allowed, and may have unregistered locks in held.
-	allowed, held peer.Slots
-	isWaiting     bool // a recall waits for credit
-}
-
-type round struct {
-	sequence uint64
-	// slotSequences replaces sequence for some slots; see redelegation.go.
-	slotSequences peer.SlotSequences
-	// A grant on a slot in shared carries sequence. The delegates may keep
-	// delegated, which is a part of shared and is empty once the round ends.
-	shared, delegated peer.Slots
-	// held is the union over the delegates.
-	held      peer.Slots
-	delegates []delegate
-	// parked holds the requests that wait for held to shrink.
+type term struct {
+	delegation.Term
+	// parked holds the requests that wait for a resource's holders.
 	parked []parkedKey
 	// lacksRegistrationMemory is set while a delegate cannot register a lock for lack of memory.
 	lacksRegistrationMemory bool
-
-	missCount         int
-	recallCounts      [resource.KindCount]int
-	recallPeriodStart time.Duration
+	// heapCells and lockCells are what chargeTerm has reserved.
+	heapCells, lockCells int
 }
 
-// HasDelegates reports whether a round of delegation is running.
-func (c *Copy) HasDelegates() bool { return c.flags&hasRound != 0 }
+type delegationState struct {
+	terms     map[arena.Cell]*term // by copy
+	heapCells int
+	// endings holds the delegates that are to return everything, and whose links have lacked credit.
+	endings network.WaitQueue[ending]
+	// membersVersion counts the views that may have demoted or promoted a delegate.
+	membersVersion uint32
+
+	key       peer.ResourceKey
+	resources peer.DelegatedResources
+}
+
+// HasDelegates reports whether the copy has a term of delegation.
+func (c *Copy) HasDelegates() bool { return c.flags&hasTerm != 0 }
 
 // CountDelegates returns the number of delegates of a copy.
 func (m *Master) CountDelegates(cell arena.Cell) int {
-	if current := m.findRound(cell, m.GetCopy(cell)); current != nil {
-		return len(current.delegates)
+	if current := m.findTerm(cell, m.GetCopy(cell)); current != nil {
+		return current.CountDelegates()
 	}
 	return 0
 }
 
-func (m *Master) findRound(cell arena.Cell, groupCopy *Copy) *round {
+func (m *Master) findTerm(cell arena.Cell, groupCopy *Copy) *term {
 	if !groupCopy.HasDelegates() {
 		return nil
 	}
-	return m.rounds[cell]
+	return m.delegations.terms[cell]
+}
+
+// buildResourceKey returns the key of a resource. The next call overwrites it.
+func (m *Master) buildResourceKey(file resource.File, kind resource.Kind) peer.ResourceKey {
+	m.delegations.key = peer.AppendResourceKey(m.delegations.key[:0], file, kind)
+	return m.delegations.key
 }
 
 func isDelegable(acquisition *peer.Acquisition, item peer.Item) bool {
@@ -91,107 +89,156 @@ func isDelegable(acquisition *peer.Acquisition, item peer.Item) bool {
 func (m *Master) recordUse(cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition) bool {
 	for _, item := range acquisition.Items[:acquisition.ItemCount] {
 		if !isDelegable(acquisition, item) {
-			groupCopy.flags |= maxWriteScore * writeScoreUnit
+			if !groupCopy.HasDelegates() {
+				groupCopy.flags |= maxWriteScore * writeScoreUnit
+			}
 			return false
 		}
 	}
 	if groupCopy.flags >= writeScoreUnit && m.Random.Uint32()%2 == 0 {
 		groupCopy.flags -= writeScoreUnit
 	}
-	return owner != m.Self && m.canDelegate(cell, groupCopy, acquisition)
+	return owner != m.Self && m.canDelegate(cell, groupCopy)
 }
 
-func (m *Master) canDelegate(cell arena.Cell, groupCopy *Copy, acquisition *peer.Acquisition) bool {
-	// A node without the seal would grant names that belong to a child.
-	if groupCopy.flags&isSealed != 0 && !acquisition.HasSeal {
+// canDelegate reports whether a copy takes another delegate or resource.
+func (m *Master) canDelegate(cell arena.Cell, groupCopy *Copy) bool {
+	if current := m.findTerm(cell, groupCopy); current != nil && current.IsEnding || current == nil && m.isWrittenOften(groupCopy) {
 		return false
 	}
-	if current := m.findRound(cell, groupCopy); current != nil {
-		return current.delegated != peer.Slots{}
-	}
-	return (groupCopy.flags < writeScoreUnit || m.DelegatesEagerly) && !m.Memory.IsUnderPressure() && !m.IsDraining &&
-		m.hasDelegationCapacity(cell, groupCopy) && !m.IsPartial(cell)
+	return !m.Memory.IsUnderPressure() && !m.IsDraining && m.hasDelegationCapacity(groupCopy) && !m.IsPartial(cell) &&
+		store.ToBytes(m.delegations.heapCells) < m.CapBytes/capPerTermBytes
+}
+
+func (m *Master) isWrittenOften(groupCopy *Copy) bool {
+	return groupCopy.flags >= writeScoreUnit && !m.DelegatesEagerly
 }
 
 // hasDelegationCapacity reports whether a group can take the unregistered locks that all members may grant.
-func (m *Master) hasDelegationCapacity(cell arena.Cell, groupCopy *Copy) bool {
-	return store.ToBytes(int(groupCopy.CellCount)) < m.Memory.Group &&
-		(groupCopy.flags&isSealed != 0 || !m.isFull(cell, groupCopy))
+func (m *Master) hasDelegationCapacity(groupCopy *Copy) bool {
+	return store.ToBytes(int(groupCopy.CellCount)) < m.Memory.Group
 }
 
-// grantDelegation precedes the answer that grants a delegation lock, which may repeat an earlier one.
-func (m *Master) grantDelegation(
-	cell arena.Cell, groupCopy *Copy, lock *locktable.Lock, acquisition *peer.Acquisition,
-) {
-	isNewRound := !groupCopy.HasDelegates()
-	current, added := m.findOrAddDelegate(cell, groupCopy, lock.Owner, lock.ID)
-	if isNewRound {
-		current.sequence = m.AdvanceClock(1)
-		current.shared = m.Table.FindReadableSlots(cell, m.GetIndexLimit(m.Groups.Get(groupCopy.Group)))
-		current.delegated = current.shared
-	}
-	message := peer.Delegation{LockAddress: m.GetAddress(lock), Sequence: current.sequence}
-	if m.canDelegate(cell, groupCopy, acquisition) {
-		message.Slots = current.delegated
-		current.slotSequences.RemoveFrom(&message.Slots)
-	}
-	added.allowed, added.held = message.Slots, message.Slots
-	m.updateHeldSlots(current)
-	network.Send(m.Network, lock.Owner, message)
-}
-
-// findOrAddDelegate also starts a round, without any slot, if none is running.
-func (m *Master) findOrAddDelegate(
-	cell arena.Cell, groupCopy *Copy, member view.MemberID, lockID uint32,
-) (*round, *delegate) {
+func (m *Master) findOrCreateTerm(cell arena.Cell, groupCopy *Copy) *term {
 	if !groupCopy.HasDelegates() {
-		groupCopy.flags |= hasRound
-		m.rounds[cell] = &round{recallPeriodStart: m.Now - recallPeriod - 1}
-		m.Cells.ReserveHeap(roundCells)
+		groupCopy.flags |= hasTerm
+		m.delegations.terms[cell] = new(term)
 	}
-	current := m.rounds[cell]
-	index := current.findDelegate(member, lockID)
-	if index < 0 {
-		index = len(current.delegates)
-		current.delegates = append(current.delegates, delegate{member: member, lockID: lockID})
-		m.Cells.ReserveHeap(delegateCells)
-	}
-	return current, &current.delegates[index]
+	return m.delegations.terms[cell]
 }
 
-func (r *round) findDelegate(member view.MemberID, lockID uint32) int {
-	for index := range r.delegates {
-		if r.delegates[index].member == member && r.delegates[index].lockID == lockID {
-			return index
-		}
-	}
-	return -1
+// chargeTerm follows each change of a term, and precedes chargeCopy.
+func (m *Master) chargeTerm(current *term) {
+	m.reserveTermCells(current, store.CountHeapCells(current.CountBytes()), current.CountWorkerLocks())
 }
 
-// importDelegate adds a delegate of an earlier master. It may have any slot, and
-// returns its delegation when it learns of the new generation.
+func (m *Master) reserveTermCells(current *term, heapCells, lockCells int) {
+	m.Cells.ReserveHeap(heapCells - current.heapCells)
+	m.Cells.Reserve(lockCells - current.lockCells)
+	m.delegations.heapCells += heapCells - current.heapCells
+	current.heapCells, current.lockCells = heapCells, lockCells
+}
+
+// addDelegate precedes the answer that grants a delegation lock, which may repeat an earlier one.
+func (m *Master) addDelegate(cell arena.Cell, groupCopy *Copy, lock *locktable.Lock) {
+	if current := m.findOrCreateTerm(cell, groupCopy); current.FindDelegate(lock.Owner, lock.ID) == nil {
+		current.AddDelegate(lock.Owner, lock.ID, m.Network.IsWorker(lock.Owner))
+		m.chargeTerm(current)
+	}
+}
+
+// importDelegate adds a delegate of an earlier master. It returns its delegation when it learns of the new generation.
 func (m *Master) importDelegate(cell arena.Cell, groupCopy *Copy, entry *peer.Entry) {
-	current, added := m.findOrAddDelegate(cell, groupCopy, entry.Owner, entry.LockID)
-	added.held, current.held = peer.AllSlots(), peer.AllSlots()
+	current := m.findOrCreateTerm(cell, groupCopy)
+	current.ImportDelegate(entry.Owner, entry.LockID)
+	m.chargeTerm(current)
 }
 
 // removeDelegate precedes the release of a delegation lock.
 func (m *Master) removeDelegate(cell arena.Cell, groupCopy *Copy, lock *locktable.Lock) {
-	current := m.rounds[cell]
-	index := current.findDelegate(lock.Owner, lock.ID)
-	current.delegates = slices.Delete(current.delegates, index, index+1)
-	m.Cells.ReserveHeap(-delegateCells)
-	m.updateHeldSlots(current)
-	if len(current.delegates) == 0 {
-		m.deleteRound(cell, groupCopy)
+	current := m.delegations.terms[cell]
+	m.Cells.AddWork(current.CountResources())
+	if current.lacksRegistrationMemory = false; current.RemoveDelegate(current.FindDelegate(lock.Owner, lock.ID)) {
+		m.wakeParked(&current.parked)
+	}
+	if m.chargeTerm(current); current.CountDelegates() == 0 {
+		m.deleteTerm(cell, groupCopy)
 	}
 }
 
-func (m *Master) deleteRound(cell arena.Cell, groupCopy *Copy) {
-	if current := m.findRound(cell, groupCopy); current != nil {
+func (m *Master) deleteTerm(cell arena.Cell, groupCopy *Copy) {
+	if current := m.findTerm(cell, groupCopy); current != nil {
 		m.wakeParked(&current.parked)
-		m.Cells.ReserveHeap(-roundCells - delegateCells*len(current.delegates))
-		delete(m.rounds, cell)
-		groupCopy.flags &^= hasRound
+		m.reserveTermCells(current, 0, 0)
+		delete(m.delegations.terms, cell)
+		groupCopy.flags &^= hasTerm
 	}
+}
+
+func (m *Master) handleDelegationRequest(sender view.MemberID, message peer.DelegationRequest) {
+	cell, groupCopy := m.FindActiveCopy(message.Reference)
+	current := m.delegations.terms[cell]
+	if current == nil || message.File.Index >= resource.MaxFileCount || m.isRedirected(cell, groupCopy, message.File) {
+		return
+	}
+	previousLength := m.Cells.Len()
+	m.delegateResources(cell, current, current.FindDelegate(sender, message.LockID), message.File, message.Kinds)
+	m.chargeCopy(cell, groupCopy, previousLength)
+}
+
+// delegateResources gives reader, which may be nil, those kinds of a file that are readable. kinds has a bit for each.
+func (m *Master) delegateResources(cell arena.Cell, current *term, reader *delegation.Delegate, file resource.File, kinds uint8) {
+	groupCopy, state := m.GetCopy(cell), &m.delegations
+	if reader == nil || reader.IsEnding || m.Network.IsDemoted(reader.Member) || !m.Network.HasCredit(reader.Member, network.Reply) ||
+		!m.canDelegate(cell, groupCopy) {
+		return
+	}
+	var missed *delegation.Resource
+	state.resources = state.resources[:0]
+	for kind := range resource.Kind(resource.KindCount) {
+		if kinds>>kind&1 == 0 {
+			continue
+		}
+		target := current.Find(m.buildResourceKey(file, kind))
+		if target == nil && m.canOpen(current, locktable.Address{Group: cell, File: file, Kind: kind}) {
+			target = current.Open(m.buildResourceKey(file, kind), m.AdvanceClock(1))
+		}
+		if target == nil || target.State != delegation.Open {
+			continue
+		}
+		if missed = target; !target.IsHeldBy(reader) {
+			current.AddReader(reader, target)
+			state.resources = state.resources.Append(m.buildResourceKey(file, kind), target.Sequence)
+		}
+	}
+	class, readBytes := network.Reply, len(state.resources)
+	if missed != nil && m.Network.HasCredit(reader.Member, network.Bulk) {
+		m.readAhead(current, reader, missed)
+	}
+	if len(state.resources) == 0 {
+		return
+	}
+	if len(state.resources) > readBytes {
+		class = network.Bulk
+	}
+	m.chargeTerm(current)
+	address := peer.LockAddress{Reference: m.GetReference(groupCopy), LockID: reader.LockID}
+	network.SendAs(m.Network, reader.Member, class, network.Immediate, peer.Delegation{LockAddress: address, Resources: state.resources})
+}
+
+// canOpen waits for the recall of the file's other kinds, or a request for several would never find all of them returned.
+func (m *Master) canOpen(current *term, address locktable.Address) bool {
+	return !m.isWrittenOften(m.GetCopy(address.Group)) && m.Table.IsReadable(address) &&
+		!current.IsFileRecalled(m.buildResourceKey(address.File, address.Kind))
+}
+
+func (m *Master) readAhead(current *term, reader *delegation.Delegate, missed *delegation.Resource) {
+	state, limitBytes := &m.delegations, min(maxReadAheadBytes, m.Network.GetCreditLimit(reader.Member, network.Bulk))
+	m.Cells.AddWork(current.ReadAhead(reader, missed, func(next *delegation.Resource) bool {
+		if len(state.resources) >= limitBytes {
+			return false
+		}
+		state.resources = state.resources.Append(next.GetKey(), next.Sequence)
+		return true
+	}))
 }

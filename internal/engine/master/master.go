@@ -62,11 +62,11 @@ type Master struct {
 	// HasNewValues is set when a group may have got its first value block. The handover clears it.
 	HasNewValues bool
 
-	idle   node.IdleCache
-	unused container.Queue[unusedCopy]
-	seals  map[arena.Cell]resource.Filter // by copy
-	rounds map[arena.Cell]*round          // by copy
-	parked parkedState
+	idle        node.IdleCache
+	unused      container.Queue[unusedCopy]
+	seals       map[arena.Cell]resource.Filter // by copy
+	delegations delegationState
+	parked      parkedState
 	// transitions holds the migration or rebuild of each copy that has one.
 	transitions  map[arena.Cell]*transition
 	accepted     []*transition // the migrations that wait for canFreeze
@@ -84,7 +84,6 @@ type Master struct {
 
 	// These hold the work that waits for credit or for a later step.
 	queues    network.WaitQueue[arena.Cell]
-	recalls   network.WaitQueue[arena.Cell]
 	transfers network.WaitQueue[*transition]
 	discards  network.WaitQueue[*discard]
 
@@ -102,8 +101,7 @@ func New(host *node.Node) (*Master, error) {
 		reservations: standby.NewReservations(host),
 		unused:       container.NewQueue[unusedCopy](host.Memory.HeapBytes),
 		seals:        make(map[arena.Cell]resource.Filter),
-		rounds:       make(map[arena.Cell]*round),
-		recalls:      network.NewWaitQueue[arena.Cell](host.Network),
+		delegations:  delegationState{terms: make(map[arena.Cell]*term), endings: network.NewWaitQueue[ending](host.Network)},
 		parked:       newParkedState(host.Network),
 		transitions:  make(map[arena.Cell]*transition),
 		queues:       network.NewWaitQueue[arena.Cell](host.Network),
@@ -129,6 +127,7 @@ func (m *Master) registerHandlers(router *peer.Router) {
 	peer.Handle(router, m.handleUpdate)
 	peer.HandleFrequent(router, m.handleRelease)
 	peer.Handle(router, m.handleAcknowledge)
+	peer.Handle(router, m.handleDelegationRequest)
 	peer.Handle(router, m.handleRecalled)
 	peer.Handle(router, m.handleRegister)
 	peer.Handle(router, m.handleReplay)

@@ -1,191 +1,190 @@
 package master
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/delegation"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// This file takes slots back from the delegates of a round.
+// This file takes resources back from their delegates.
 
-// prepareRequest recalls what a request needs. It gives the answer the numbers
-// of the items that share one, and returns what the request must wait for.
+// ending names a delegate. The copy's cell may have been freed or reused.
+type ending struct {
+	cell     arena.Cell
+	delegate *delegation.Delegate
+}
+
+// prepareRequest delegates what a request reads, and recalls what else it needs. It gives the answer the numbers
+// of the items that share one, and returns what the request must wait for. chargeCopy must follow.
 func (m *Master) prepareRequest(
-	cell arena.Cell, current *round, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
+	cell arena.Cell, current *term, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
 ) (cause waitCondition) {
-	fileIndex := acquisition.File.Index
-	for index, item := range acquisition.Items[:acquisition.ItemCount] {
-		address := locktable.Address{Group: cell, File: acquisition.File, Kind: item.Kind}
-		if isDelegable(acquisition, item) {
-			m.redelegate(current, address, owner)
+	items := acquisition.Items[:acquisition.ItemCount]
+	if readers := current.ListDelegatesOf(owner); len(readers) > 0 {
+		if kinds := listDelegableKinds(acquisition); kinds != 0 {
+			m.delegateResources(cell, current, readers[len(readers)-1], acquisition.File, kinds)
 		}
-		switch isShared := current.shared.Contains(fileIndex, item.Kind); {
-		case isShared && isDelegable(acquisition, item):
-			answer.SharedSequences[index] = cmp.Or(current.slotSequences.Get(fileIndex, item.Kind), current.sequence)
-			if !current.delegated.Contains(fileIndex, item.Kind) && m.Now-current.recallPeriodStart > recallPeriod {
-				m.countMiss(current, address)
-			}
+	}
+	for index, item := range items {
+		target := current.Find(m.buildResourceKey(acquisition.File, item.Kind))
+		switch {
+		case target == nil:
 			continue
-		case isShared:
-			m.recallSlot(cell, current, fileIndex, item.Kind)
+		case target.State == delegation.Revoked:
 		case isDelegable(acquisition, item):
-			m.countMiss(current, address)
+			answer.SharedSequences[index] = target.Sequence
+			continue
+		default:
+			m.GetCopy(cell).flags |= maxWriteScore * writeScoreUnit
+			m.recall(cell, current, target, delegation.Revoked)
 		}
-		if !cause.isPresent && current.held.Contains(fileIndex, item.Kind) {
-			cause = m.findDelegateWait(current, fileIndex, item)
+		if !cause.isPresent {
+			cause = m.findDelegateWait(current, target, item.Mode)
 		}
 	}
 	return cause
 }
 
-// findDelegateWait returns what an item waits for whose slot a delegate has not returned. A demoted delegate has
+// listDelegableKinds returns a bit for the kind of each item, or zero unless all can be delegated.
+func listDelegableKinds(acquisition *peer.Acquisition) (kinds uint8) {
+	for _, item := range acquisition.Items[:acquisition.ItemCount] {
+		if !isDelegable(acquisition, item) {
+			return 0
+		}
+		kinds |= 1 << item.Kind
+	}
+	return kinds
+}
+
+// findDelegateWait returns what a request for a revoked resource waits for. A demoted delegate has
 // lost its service lease, and grants nothing more under this delegation. Only its present locks matter.
-func (m *Master) findDelegateWait(current *round, fileIndex uint16, item peer.Item) waitCondition {
-	isSilent := m.Network.HasDemotedMembers() && !m.mayDelegateGrant(current, fileIndex, item.Kind)
-	if isSilent && resource.PR.Covers(item.Mode) {
+func (m *Master) findDelegateWait(current *term, target *delegation.Resource, mode resource.Mode) waitCondition {
+	isSilent := !m.mayDelegateGrant(current, target)
+	if isSilent && resource.PR.Covers(mode) {
 		return waitCondition{}
 	}
 	return current.getWaitCondition(isSilent)
 }
 
-// mayDelegateGrant reports whether a delegate that is not demoted has yet to return a slot.
-func (m *Master) mayDelegateGrant(current *round, fileIndex uint16, kind resource.Kind) bool {
-	return slices.ContainsFunc(current.delegates, func(other delegate) bool {
-		return other.held.Contains(fileIndex, kind) && !m.Network.IsDemoted(other.member)
-	})
+// mayDelegateGrant reports whether a delegate that is not demoted has yet to return a recalled resource, which may be nil.
+func (m *Master) mayDelegateGrant(current *term, target *delegation.Resource) bool {
+	return target != nil && current.MayGrant(target, m.delegations.membersVersion, m.Network.IsDemoted)
 }
 
-func (r *round) getWaitCondition(isSilent bool) waitCondition {
-	return waitCondition{isPresent: true, isSilent: isSilent, lacksMemory: r.lacksRegistrationMemory, list: &r.parked}
+func (t *term) getWaitCondition(isSilent bool) waitCondition {
+	return waitCondition{isPresent: true, isSilent: isSilent, lacksMemory: t.lacksRegistrationMemory, list: &t.parked}
 }
 
-// wakeAllRounds follows a change of view, which may have demoted or promoted a delegate.
-func (m *Master) wakeAllRounds() {
+// wakeAllTerms follows a change of view, which may have demoted or promoted a delegate.
+func (m *Master) wakeAllTerms() {
+	m.delegations.membersVersion++
 	var cells []arena.Cell
 	for key := range m.parked.lists {
-		if cell, _ := m.findCopy(key.Reference); m.rounds[cell] != nil {
+		if cell, _ := m.findCopy(key.Reference); m.delegations.terms[cell] != nil {
 			cells = append(cells, cell)
 		}
 	}
 	slices.Sort(cells)
 	for _, cell := range cells {
-		m.wakeParked(&m.rounds[cell].parked)
+		m.wakeParked(&m.delegations.terms[cell].parked)
 	}
 }
 
-func (m *Master) recallSlot(cell arena.Cell, current *round, fileIndex uint16, kind resource.Kind) {
-	if m.Now-current.recallPeriodStart > recallPeriod {
-		current.recallPeriodStart, current.recallCounts = m.Now, [resource.KindCount]int{}
-	}
-	current.recallCounts[kind]++
-	current.shared.Remove(fileIndex, kind)
-	current.delegated.Remove(fileIndex, kind)
-	if current.recallCounts[kind] > maxRecallCount {
-		clear(current.delegated[kind][:])
-	}
-	m.sendRecalls(cell)
-}
-
-func (m *Master) countMiss(current *round, address locktable.Address) {
-	if m.Table.IsReadable(address) {
-		current.missCount++
-	}
-	if current.missCount > missesPerDelegate*len(current.delegates) {
-		m.endRound(address.Group, current)
-	}
-}
-
-// endRound recalls everything. Until the last delegate has answered, the master's own grants keep the round's number.
-func (m *Master) endRound(cell arena.Cell, current *round) {
-	if current.delegated != (peer.Slots{}) {
-		current.delegated = peer.Slots{}
-		m.sendRecalls(cell)
-	}
-}
-
-// retireSequence ends a round and the use of its number. Only a live delegate's seal locks keep a name from
-// passing through another fragment, in which it may get a higher number.
-func (m *Master) retireSequence(cell arena.Cell, current *round) {
-	current.shared = peer.Slots{}
-	m.endRound(cell, current)
-}
-
-func (m *Master) awaitRoundEnd(cell arena.Cell, current *round) waitCondition {
-	m.endRound(cell, current)
-	return current.getWaitCondition(false)
-}
-
-// RecallResource has the delegates register their locks on a resource. It returns the number that have yet to.
-func (m *Master) RecallResource(address locktable.Address) (pendingCount int) {
-	current := m.findRound(address.Group, m.GetCopy(address.Group))
-	if current == nil || address.File.HasRanges() {
-		return 0
-	}
-	current.delegated.Remove(address.File.Index, address.Kind)
-	m.sendRecalls(address.Group)
-	for index := range current.delegates {
-		if current.delegates[index].held.Contains(address.File.Index, address.Kind) {
-			pendingCount++
-		}
-	}
-	return pendingCount
-}
-
-// sendRecalls tells the delegates of an active copy, whose cell may have been freed, of the slots that they must
-// return.
-func (m *Master) sendRecalls(cell arena.Cell) {
-	current := m.rounds[cell]
-	if current == nil || m.GetCopy(cell).State != Active {
+// recall moves a resource to a later state, and tells its holders unless that has been done.
+// One whose link lacks credit returns its whole delegation later, which needs no record of what it has been told.
+func (m *Master) recall(cell arena.Cell, current *term, target *delegation.Resource, state delegation.State) {
+	wasOpen := target.State == delegation.Open
+	if target.State = max(target.State, state); !wasOpen {
 		return
 	}
-	reference := m.GetReference(m.GetCopy(cell))
-	m.Cells.AddWork(len(current.delegates))
-	for index := range current.delegates {
-		receiver := &current.delegates[index]
-		switch kept := receiver.allowed; {
-		case !kept.Intersect(&current.delegated):
-		case m.Network.HasCredit(receiver.member, network.Notice):
-			receiver.allowed, receiver.isWaiting = kept, false
-			address := peer.LockAddress{Reference: reference, LockID: receiver.lockID}
-			network.Send(m.Network, receiver.member, peer.Recall{LockAddress: address, Kept: kept})
-		case !receiver.isWaiting:
-			receiver.isWaiting = true
-			m.recalls.Add(receiver.member, network.Notice, cell)
+	message := peer.Recall{LockAddress: peer.LockAddress{Reference: m.GetReference(m.GetCopy(cell))}, Key: target.GetKey()}
+	m.Cells.AddWork(target.CountHolders())
+	for holder := range current.ListHolders(target) {
+		if !m.Network.HasCredit(holder.Member, network.Notice) {
+			m.endDelegation(cell, holder)
+		} else if message.LockID = holder.LockID; !holder.IsEnding {
+			network.Send(m.Network, holder.Member, message)
 		}
+	}
+}
+
+// endDelegation has a delegate return everything.
+func (m *Master) endDelegation(cell arena.Cell, holder *delegation.Delegate) {
+	if !holder.IsEnding {
+		holder.IsEnding = true
+		m.delegations.endings.Add(holder.Member, network.Notice, ending{cell, holder})
+	}
+}
+
+// endTerm recalls everything. Until a resource's last holder has answered, the master's own grants keep its number.
+func (m *Master) endTerm(cell arena.Cell, current *term) {
+	if current.IsEnding {
+		return
+	}
+	current.IsEnding = true
+	m.Cells.AddWork(current.CountDelegates())
+	for holder := range current.ListDelegates() {
+		m.endDelegation(cell, holder)
 	}
 }
 
 // CanResumeRecalls reports whether ResumeRecalls has work.
-func (m *Master) CanResumeRecalls() bool { return m.recalls.CanResume() }
+func (m *Master) CanResumeRecalls() bool { return m.delegations.endings.CanResume() }
 
-// ResumeRecalls sends the recalls that have waited for credit, while the work budget lasts.
-func (m *Master) ResumeRecalls() { m.recalls.Resume(m.sendRecalls) }
+// ResumeRecalls sends the recalls of whole delegations, while the work budget lasts. A copy that is not active needs
+// none, since the announcement of its next generation ends them.
+func (m *Master) ResumeRecalls() {
+	m.delegations.endings.Resume(func(due ending) {
+		current, holder := m.delegations.terms[due.cell], due.delegate
+		if current != nil && m.GetCopy(due.cell).State == Active && current.FindDelegate(holder.Member, holder.LockID) == holder {
+			address := peer.LockAddress{Reference: m.GetReference(m.GetCopy(due.cell)), LockID: holder.LockID}
+			network.Send(m.Network, holder.Member, peer.Recall{LockAddress: address})
+		}
+	})
+}
+
+// RecallResource has the delegates register their locks on a resource. It returns the number that have yet to.
+func (m *Master) RecallResource(address locktable.Address) (pendingCount int) {
+	current := m.findTerm(address.Group, m.GetCopy(address.Group))
+	if current == nil || address.File.HasRanges() {
+		return 0
+	}
+	target := current.Find(m.buildResourceKey(address.File, address.Kind))
+	if target == nil {
+		return 0
+	}
+	m.recall(address.Group, current, target, delegation.Returning)
+	return target.CountHolders()
+}
 
 func (m *Master) handleRecalled(sender view.MemberID, message peer.Recalled) {
-	cell, _ := m.FindActiveCopy(message.Reference)
-	if current := m.rounds[cell]; current != nil {
-		if index := current.findDelegate(sender, message.LockID); index >= 0 &&
-			current.delegates[index].refusalCount == message.RefusalCount {
-			current.delegates[index].held.Intersect(&message.Kept)
-			m.updateHeldSlots(current)
+	cell, groupCopy := m.FindActiveCopy(message.Reference)
+	current := m.delegations.terms[cell]
+	if current == nil {
+		return
+	}
+	switch holder, target := current.FindDelegate(sender, message.LockID), current.Find(message.Key); {
+	case holder == nil || target == nil:
+	case holder.RefusalCount != message.RefusalCount:
+		m.endDelegation(cell, holder)
+	default:
+		previousLength := m.Cells.Len()
+		if current.lacksRegistrationMemory = false; current.Return(holder, target) {
+			m.wakeParked(&current.parked)
 		}
+		m.chargeTerm(current)
+		m.chargeCopy(cell, groupCopy, previousLength)
 	}
 }
 
-func (m *Master) updateHeldSlots(current *round) {
-	previous := current.held
-	current.held, current.lacksRegistrationMemory = peer.Slots{}, false
-	for index := range current.delegates {
-		current.held.Unite(&current.delegates[index].held)
-	}
-	m.Cells.AddWork(len(current.delegates))
-	if previous.Intersect(&current.held) || m.Network.HasDemotedMembers() {
-		m.wakeParked(&current.parked)
-	}
+// holdsDelegation reports whether member may have unregistered locks on a resource.
+func (m *Master) holdsDelegation(current *term, member view.MemberID, file resource.File, kind resource.Kind) bool {
+	target := current.Find(m.buildResourceKey(file, kind))
+	return target != nil && slices.ContainsFunc(current.ListDelegatesOf(member), target.IsHeldBy)
 }

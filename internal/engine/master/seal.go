@@ -14,7 +14,7 @@ import (
 )
 
 // A full fragment redirects requests for new files. The first request for its seal lock then seals it: the fragment
-// keeps the files that have a lock at that moment, and each other name belongs to a child. It stays sealed for as
+// keeps the files that have a lock or are delegated at that moment, and each other name belongs to a child. It stays sealed for as
 // long as any node holds that lock, and a node uses a child only while it does. See requester/seal.go.
 
 const (
@@ -34,8 +34,23 @@ func (m *Master) isFull(cell arena.Cell, groupCopy *Copy) bool {
 	if store.ToBytes(int(groupCopy.CellCount)) > m.Memory.Group/2 {
 		limit = min(limit, minFragmentFiles)
 	}
-	return int(groupCopy.CellCount) >= limit && m.Table.CountNamedFiles(cell) >= limit &&
+	return int(groupCopy.CellCount) >= limit && m.countNamedFiles(cell, groupCopy) >= limit &&
 		m.getDepth(groupCopy) < resource.MaxFragmentDepth && !m.hasOnlyDemotedDelegates(cell, groupCopy)
+}
+
+// countNamedFiles includes the delegated files, and counts one twice that also has a lock.
+func (m *Master) countNamedFiles(cell arena.Cell, groupCopy *Copy) int {
+	count := m.Table.CountNamedFiles(cell)
+	if current := m.findTerm(cell, groupCopy); current != nil {
+		count += current.CountNamedFiles()
+	}
+	return count
+}
+
+// hasFile reports whether a file has a lock or is delegated.
+func (m *Master) hasFile(cell arena.Cell, groupCopy *Copy, file resource.File) bool {
+	current := m.findTerm(cell, groupCopy)
+	return m.Table.HasFile(cell, file) || current != nil && current.HasFile(m.buildResourceKey(file, 0))
 }
 
 // cachedDepth saves each redirected request of a burst the reading of its fragment's key, which may have 4 KB.
@@ -54,10 +69,22 @@ func (m *Master) getDepth(groupCopy *Copy) int {
 
 // hasOnlyDemotedDelegates reports whether a seal would have to wait for a fence. The fragment then grows instead.
 func (m *Master) hasOnlyDemotedDelegates(cell arena.Cell, groupCopy *Copy) bool {
-	current := m.findRound(cell, groupCopy)
-	return current != nil && !slices.ContainsFunc(current.delegates, func(listed delegate) bool {
-		return !m.Network.IsDemoted(listed.member) || m.IsReplaced(listed.member)
-	})
+	current := m.findTerm(cell, groupCopy)
+	if current == nil || current.FindImported() == nil {
+		return false
+	}
+	for holder := range current.ListHolders(current.FindImported()) {
+		if !m.Network.IsDemoted(holder.Member) || m.IsReplaced(holder.Member) {
+			return false
+		}
+	}
+	return true
+}
+
+// awaitImportedDelegates is for a seal, which must keep the files of an earlier master's delegates. Those are unknown.
+func (m *Master) awaitImportedDelegates(current *term) waitCondition {
+	m.mayDelegateGrant(current, current.FindImported()) // so that the return of the last one in service wakes the request
+	return current.getWaitCondition(false)
 }
 
 // IsInChild reports whether the locks of a file are in a child of the fragment.
@@ -70,26 +97,30 @@ func (m *Master) isRedirected(cell arena.Cell, groupCopy *Copy, file resource.Fi
 	if len(file.Leaf) == 0 || groupCopy.flags&isSealed != 0 {
 		return len(file.Leaf) > 0 && m.IsInChild(cell, file)
 	}
-	return m.isFull(cell, groupCopy) && !m.Table.HasFile(cell, file)
+	return m.isFull(cell, groupCopy) && !m.hasFile(cell, groupCopy, file)
 }
 
 // prepareSeal seals a fragment for the first request for its seal lock, if it can.
 func (m *Master) prepareSeal(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
 ) waitCondition {
-	switch current := m.findRound(cell, groupCopy); {
+	switch current := m.findTerm(cell, groupCopy); {
 	case groupCopy.flags&isSealed != 0:
 	case !m.isFull(cell, groupCopy):
 		answer.Outcome = peer.OutcomeWouldBlock
 	case !m.canAdmit(owner, acquisition, sealCells+countAcquisitionCells(acquisition)):
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitAdmission
-	case current != nil: // the delegates may hold files that the master does not know
-		return m.awaitRoundEnd(cell, current)
+	case current != nil && current.FindImported() != nil:
+		return m.awaitImportedDelegates(current)
 	default:
-		filterLength := min(m.Table.CountNamedFiles(cell)*resource.FilterBytesPerLeaf, peer.MaxSealLength)
+		filterLength := min(m.countNamedFiles(cell, groupCopy)*resource.FilterBytesPerLeaf, peer.MaxSealLength)
 		filter := make(resource.Filter, filterLength)
-		m.Table.EachLeaf(cell, filter.Add)
+		if m.Table.EachLeaf(cell, filter.Add); current != nil {
+			current.EachLeaf(filter.Add)
+		}
+		previousLength := m.Cells.Len()
 		m.storeSeal(cell, groupCopy, filter)
+		m.chargeCopy(cell, groupCopy, previousLength)
 	}
 	return waitCondition{}
 }
@@ -98,7 +129,7 @@ func (m *Master) prepareSeal(
 func (m *Master) canRestoreSeal(cell arena.Cell, groupCopy *Copy, successor view.MemberID) bool {
 	partial := m.findPartial(cell)
 	isOtherWorker := func(id view.MemberID) bool { return m.Network.IsWorker(id) && id != m.FindPredecessor(successor) }
-	return groupCopy.flags&isSealed == 0 && partial != nil && m.findRound(cell, groupCopy) == nil &&
+	return groupCopy.flags&isSealed == 0 && partial != nil && m.findTerm(cell, groupCopy) == nil &&
 		slices.Contains(partial.awaited, m.FindPredecessor(successor)) && !slices.ContainsFunc(partial.awaited, m.MayBeRunning) &&
 		!slices.ContainsFunc(partial.awaited, isOtherWorker)
 }
@@ -143,9 +174,6 @@ func (m *Master) deleteSealIfUnused(cell arena.Cell, groupCopy *Copy, fileIndex 
 func (m *Master) deleteSealWithoutLocks(cell arena.Cell, groupCopy *Copy) {
 	if groupCopy.flags&isSealed != 0 && !m.Table.HasFile(cell, sealFile) && !m.IsPartial(cell) {
 		m.deleteSeal(cell, groupCopy)
-		if current := m.findRound(cell, groupCopy); current != nil {
-			m.retireSequence(cell, current)
-		}
 	}
 }
 

@@ -229,8 +229,8 @@ func (m *Master) activate(current *transition, generation uint64) {
 	m.finishImport(current)
 	m.deleteSealIfUnused(current.cell, groupCopy, resource.SealFileIndex)
 	m.chargeCopy(current.cell, groupCopy, previousLength)
-	if aborted := m.findRound(current.cell, groupCopy); aborted != nil {
-		aborted.delegated = peer.Slots{} // the announcement ends the delegations
+	if aborted := m.findTerm(current.cell, groupCopy); aborted != nil {
+		aborted.IsEnding = true // the announcement ends the delegations
 		m.wakeParked(&aborted.parked)
 	}
 	for current.queues.Len() > 0 {

@@ -29,7 +29,7 @@ var classes = func() (classes [peer.TypeCount]Class) {
 	}
 	for class, types := range [...][]peer.Type{
 		Request: {peer.TypeAcquire, peer.TypeLookup, peer.TypeReplay},
-		Urgent:  {peer.TypeUpdate, peer.TypeRelease, peer.TypeRegister, peer.TypeQuery, peer.TypeInquiry},
+		Urgent:  {peer.TypeUpdate, peer.TypeRelease, peer.TypeRegister, peer.TypeDelegationRequest, peer.TypeQuery, peer.TypeInquiry},
 		Notice: {
 			peer.TypeGranted, peer.TypeTicket, peer.TypeBlocking, peer.TypeForward, peer.TypeCreate, peer.TypeOffer,
 			peer.TypeQueryMaster, peer.TypeRecall, peer.TypeExpediteRebuild, peer.TypeExpediteCollection,
@@ -86,6 +86,14 @@ func (c *credit) setLimit(linkBytes int64) {
 func (n *Network) HasCredit(id view.MemberID, class Class) bool {
 	receiver := n.findMember(id)
 	return receiver == nil || receiver.used[class] < receiver.limits[class] || receiver.isReplaced
+}
+
+// GetCreditLimit returns the credit of class on the link to a member, in bytes.
+func (n *Network) GetCreditLimit(id view.MemberID, class Class) int {
+	if receiver := n.findMember(id); receiver != nil {
+		return int(receiver.limits[class])
+	}
+	return 0
 }
 
 // ChargeSlowMessage precedes a message that takes its receiver long to process. It uses credit beyond the message's

@@ -45,7 +45,7 @@ func SendAs[M peer.Message[M]](n *Network, id view.MemberID, class Class, timing
 }
 
 var timings = [peer.TypeCount]Timing{
-	peer.TypeForget: Lazy, peer.TypeReport: Lazy, peer.TypeHandover: Lazy,
+	peer.TypeForget: Lazy, peer.TypeDelegationRequest: Lazy, peer.TypeReport: Lazy, peer.TypeHandover: Lazy,
 	peer.TypeCollect: Batched, peer.TypeKeyRequest: Batched,
 	peer.TypeCollectEnd: Batched, peer.TypeRebuilt: Batched, peer.TypeRemove: Batched,
 	peer.TypeAcknowledge: Paced,

@@ -91,9 +91,9 @@ func (r *Requester) handleAnswer(sender view.MemberID, message *peer.Answer) {
 	if r.replay.requests != nil && r.acceptReplayAnswer(groupCell, cell, message) {
 		return
 	}
-	var offered *session
+	var offered *peer.DelegationRequest
 	if message.OffersDelegation {
-		offered = r.getRequestSession(&chain)
+		offered = r.prepareDelegationRequest(&chain)
 	}
 	if r.acceptGrants(sender, &chain, message) {
 		if offered != nil {

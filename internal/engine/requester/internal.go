@@ -39,9 +39,10 @@ func (r *Requester) releaseInternalLock(groupCell, cell arena.Cell) {
 func (r *Requester) dropInternalLock(groupCell arena.Cell, lock *lockRecord, reason failure) {
 	if lock.getFileIndex() == resource.DelegationFileIndex {
 		r.countDelegatedLocks(r.delegations[groupCell], -r.delegations[groupCell].lockCount)
+		r.clearCache(r.delegations[groupCell])
 		delete(r.delegations, groupCell)
 		r.reserveHeapCells(-delegationCells)
-		r.listAsIdle(groupCell) // it may have kept a seal
+		r.listAsIdle(groupCell) // its seal may be unused too
 		return
 	}
 	if reason.status == wire.StatusMemoryLimit {

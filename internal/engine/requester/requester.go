@@ -70,10 +70,13 @@ type Requester struct {
 	// heldBackGroups holds the groups with a store for a suspect. Their cells may have been freed or reused.
 	heldBackGroups map[arena.Cell]bool
 
-	delegations map[arena.Cell]*delegation // by group
+	delegations map[arena.Cell]*heldDelegation // by group
 	// dueDelegations holds the groups that may have slots to return, and refusedGroups those with refused
 	// registrations.
 	dueDelegations, refusedGroups container.Queue[arena.Cell]
+	// cacheCells is the sum over the delegations.
+	cacheCells  int
+	resourceKey peer.ResourceKey
 
 	// inGroup and inSession are the two orders in which locks are visited.
 	inGroup, inSession traversal
@@ -117,7 +120,7 @@ func New(host *node.Node, output Output) (*Requester, error) {
 		heldBackGroups:  make(map[arena.Cell]bool),
 		refusedSeals:    make(map[arena.Cell]bool),
 		seals:           make(map[arena.Cell]*seal),
-		delegations:     make(map[arena.Cell]*delegation),
+		delegations:     make(map[arena.Cell]*heldDelegation),
 		dueDelegations:  container.NewQueue[arena.Cell](host.Memory.HeapBytes),
 		refusedGroups:   container.NewQueue[arena.Cell](host.Memory.HeapBytes),
 		passes:          make(map[arena.Cell]*pass),
@@ -160,7 +163,6 @@ func (r *Requester) registerHandlers(router *peer.Router) {
 	peer.Handle(router, r.handleValueBackup)
 	peer.Handle(router, r.handleSeal)
 	peer.Handle(router, r.handleDelegation)
-	peer.Handle(router, r.handleRedelegation)
 	peer.Handle(router, r.handleRecall)
 	peer.Handle(router, r.handleRegistrationRefused)
 	peer.Handle(router, r.handleUpdated)

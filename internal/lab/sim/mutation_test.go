@@ -85,17 +85,6 @@ var mutations = []mutation{
 	{"seal keeps the present files", "master/seal.go", "m.Table.EachLeaf(cell, filter.Add)", ""},
 	{"sealed fragment redirects", "master/seal.go", "len(file.Leaf) > 0 && m.IsInChild(cell, file)", "false"},
 	{"seal outlasts the children", "requester/seal.go", "held.childCount == 0 && ", ""},
-	{"seal waits for the delegates", "master/seal.go", "case current != nil:", "case current != nil && false:"},
-	{"delegate needs the seal", "master/delegation.go", " && !acquisition.HasSeal", " && acquisition == nil"},
-	{"writer waits for the recall", "master/recall.go", "if !cause.isPresent && current.held", "if false && current.held"},
-	{"only readable slots are delegated", "locktable/readable.go", "slots.Remove(file.getIndex(), kind)", ""},
-	{"delegate obeys a recall", "requester/delegation.go", " && held.slots.Contains(request.file.Index, resource.Kind(kind))", " && kind >= 0"},
-	{"suspended delegate grants nothing", "requester/delegation.go", " || !r.CanServe()", ""},
-	{"registration precedes the return", "requester/delegation.go", "held.lockCount > 0 && location.has(needsUpdates):", "false:"},
-	{"new master waits for old delegates", "master/delegation.go", "peer.AllSlots(), peer.AllSlots()", "peer.Slots{}, peer.Slots{}"},
-	{"master shares the round's number", "master/recall.go", "answer.SharedSequences[index] =", "_, _ = index,"},
-	{"delegate uses the slot's number", "requester/delegation.go", "message.Kind, message.Sequence)", "message.Kind, 0)"},
-	{"slot is delegated again only if readable", "master/redelegation.go", "m.Table.IsSlotReadable(address.Group, address.File.Index, address.Kind)", "true"},
 	{"carrier takes a number for each member", "master/acquire.go", "acquisition.Options.CountSequences()", "1"},
 	{"carrier outlasts its members", "requester/combine.go", "case member.has(lockReleasing):", "case member.isHeld() || member.has(lockReleasing):"},
 	{"no member joins a sent carrier", "requester/combine.go", "twinRequest.has(requestWasSent) || twinRequest.state != requestUnsent", "twinRequest == nil"},
@@ -107,7 +96,7 @@ var mutations = []mutation{
 	{"own read that may wait needs a claim", "master/claim.go", "!m.Table.IsReadable(", "false && m.Table.IsReadable("},
 	{"own read needs the service lease", "node/demotion.go", "n.Now < n.ServiceLeaseDeadline && ", ""},
 	{"service lease covers no older generation", "master/claim.go", "m.HasServiceLease(current.confirmedEpoch)", "m.HasServiceLease(m.View.Epoch)"},
-	{"service lease covers no older delegation", "requester/delegation.go", "r.HasServiceLease(held.epoch)", "r.HasServiceLease(r.View.Epoch)"},
+	{"service lease covers no older delegation", "requester/delegation.go", "r.HasServiceLease(held.epoch)", "r.HasServiceLease(r.GetOwnVersion())"},
 	{"claim includes the seal", "master/partial.go", "case len(request.File.Leaf) > 0 && ", "case false && "},
 	{"partial copy obeys the claim", "master/partial.go", " || state.claim.Contains(request.File.Index, item.Kind)", ""},
 	{"partial copy grants no write", "master/partial.go", "!resource.PR.Covers(item.Mode) || ", ""},
@@ -119,7 +108,6 @@ var mutations = []mutation{
 	{"handover needs a certificate", "directory/shard.go", "s.hasCertificate && ", ""},
 	{"own group waits for the witness", "directory/lookup.go", "if d.isCovered(master) && ", "if false && "},
 	{"orphans wait for all reports", "directory/orphan.go", " && d.getShard(d.Groups.Get(groupCell).Hash).isComplete {", " {"},
-	{"reader passes only demoted delegates", "master/recall.go", "len(m.Network.Demoted) > 0 && !m.mayDelegateGrant(current, fileIndex, item.Kind)", "true"},
 }
 
 // replayMutations can only be caught by a test with restarts.
@@ -180,6 +168,23 @@ var workerMutations = []mutation{
 	{"worker's delegation ends with its demotion", "node/succession.go", "return n.View.Workers.Version()", "return 1 << 31"},
 }
 
+// delegationMutations are caught by a script or by TestSeedsWithDelegation.
+var delegationMutations = []mutation{
+	{"seal waits for an earlier master's delegates", "master/seal.go", "case current != nil && current.FindImported() != nil:", "case false:"},
+	{"seal keeps the delegated files", "master/seal.go", "current.EachLeaf(filter.Add)", ""},
+	{"writer waits for the recall", "master/recall.go", "if !cause.isPresent {", "if false {"},
+	{"only readable resources are delegated", "master/delegation.go", " && m.Table.IsReadable(address)", ""},
+	{"recalled resource is not read ahead", "delegation/term.go", "next.State != Open || ", ""},
+	{"recalled resource is not delegated", "master/delegation.go", " || target.State != delegation.Open", ""},
+	{"delegate obeys a recall", "requester/delegation.go", "held.resources.Remove(message.Key)", ""},
+	{"suspended delegate grants nothing", "requester/delegation.go", " || !r.CanServe()", ""},
+	{"registration precedes the return", "requester/delegation.go", "held.lockCount > 0 && location.has(needsUpdates):", "false:"},
+	{"refused registration voids a return", "master/recall.go", "holder.RefusalCount != message.RefusalCount", "false"},
+	{"new master waits for old delegates", "delegation/term.go", "imported != nil {", "false {"},
+	{"master shares a delegated resource's number", "master/recall.go", "answer.SharedSequences[index] =", "_, _ = index,"},
+	{"reader passes only demoted delegates", "master/recall.go", "!m.mayDelegateGrant(current, target)", "true"},
+}
+
 // sizeDetector stands for isCaughtAtSize.
 const sizeDetector = "size"
 
@@ -195,7 +200,7 @@ func TestMutations(t *testing.T) {
 	if mode == "" {
 		t.Skip("this test takes minutes: set LOFTLOCK_MUTATION_TESTS to 1, or to all to try every detector")
 	}
-	for _, tested := range slices.Concat(mutations, replayMutations, overlapMutations, rackMutations, reserveMutations, valueMutations, backupMutations, workerMutations) {
+	for _, tested := range slices.Concat(mutations, replayMutations, overlapMutations, rackMutations, reserveMutations, valueMutations, backupMutations, workerMutations, delegationMutations) {
 		t.Run(tested.name, func(t *testing.T) {
 			t.Parallel()
 			binary, isCaught := buildMutant(t, tested, "."), false
@@ -211,6 +216,8 @@ func TestMutations(t *testing.T) {
 				candidates = []string{"TestDeathAfterRefillLeavesEveryGroupMastered"}
 			case slices.Contains(valueMutations, tested):
 				candidates = []string{"TestScripts", "TestSeedsWithValues"}
+			case slices.Contains(delegationMutations, tested):
+				candidates = []string{"TestScripts", "TestSeedsWithDelegation"}
 			case slices.Contains(workerMutations, tested):
 				candidates = []string{"TestScripts", "TestSeedsWithWorkers"}
 			case slices.Contains(backupMutations, tested):

@@ -79,8 +79,12 @@ func (s *simulation) fillDirectories() {
 		if s.random.IntN(100) < writePercent {
 			mode = resource.EX
 		}
-		// The first lock earns the delegation.
-		for _, lockCount := range []int{1, max(fileCount, 40)} {
+		// The first lock earns the delegation, and the next ones the files.
+		lockCounts := []int{1, max(fileCount, 40)}
+		if flags != 0 {
+			lockCounts = append(lockCounts, lockCounts[1])
+		}
+		for _, lockCount := range lockCounts {
 			s.enter(c.node)
 			for index := range lockCount {
 				c.lock(fmt.Sprintf(format, directory, index%fileCount), selectWrite(mode), flags, 0)

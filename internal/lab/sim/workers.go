@@ -11,16 +11,16 @@ import (
 
 // RunWithWorkers is one of the other seeded runs, with workers that join, pause, are demoted and vanish, also many at once.
 func RunWithWorkers(seed uint64, trace io.Writer) (Result, error) {
+	return simulate(seed, trace, func(s *simulation) { s.runWithWorkers(seed, 1+s.random.IntN(6)) })
+}
+
+func (s *simulation) runWithWorkers(seed uint64, workerCount int) {
 	runs := []func(*simulation){
 		(*simulation).runWithFaults, (*simulation).runWithDemotions, (*simulation).runWithRestarts, (*simulation).runWithTakeovers,
 		(*simulation).runWithOverlappingFaults, (*simulation).runWithValuesAndDemotions, (*simulation).runWithValuesAndRestarts,
 	}
-	return simulate(seed, trace, func(s *simulation) {
-		s.workers = workerScenario{
-			count: 1 + s.random.IntN(6), faultPeriod: drawElement(s.random, 20, 100, 400), keepsServers: s.random.IntN(3) == 0,
-		}
-		runs[seed%uint64(len(runs))](s)
-	})
+	s.workers = workerScenario{count: workerCount, faultPeriod: drawElement(s.random, 20, 100, 400), keepsServers: s.random.IntN(3) == 0}
+	runs[seed%uint64(len(runs))](s)
 }
 
 type workerScenario struct {

@@ -20,7 +20,7 @@ var messageCases = []interface {
 	messageCase[Acquire]{}, messageCase[Update]{}, messageCase[Release]{}, messageCase[Acknowledge]{},
 	messageCase[Answer]{}, messageCase[Granted]{}, messageCase[Ticket]{}, messageCase[Blocking]{},
 	messageCase[Value]{}, messageCase[Seal]{}, messageCase[Updated]{}, messageCase[Released]{},
-	messageCase[Delegation]{}, messageCase[Redelegation]{}, messageCase[Recall]{}, messageCase[Recalled]{}, messageCase[Register]{},
+	messageCase[Delegation]{}, messageCase[DelegationRequest]{}, messageCase[Recall]{}, messageCase[Recalled]{}, messageCase[Register]{},
 	messageCase[RegistrationRefused]{}, messageCase[Lookup]{}, messageCase[Forward]{}, messageCase[Create]{},
 	messageCase[Decline]{}, messageCase[Bounce]{}, messageCase[Located]{}, messageCase[Retry]{},
 	messageCase[Unmastered]{}, messageCase[NotMaster]{}, messageCase[Remove]{}, messageCase[Forget]{},

@@ -1,128 +1,107 @@
 package peer
 
 import (
-	"math"
+	"iter"
 
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
-// Slots is a set of the resources of a group, by kind and by file index modulo 128.
-// Each file of a sequence of 100 has slots of its own.
-type Slots [resource.KindCount][2]uint64
+// ResourceKey names a resource without ranges within its group: its kind, its file's index and its leaf.
+type ResourceKey []byte
 
-// SlotsPerKind is that modulus.
-const SlotsPerKind = 128
+const resourceKeyLeafOffset = 3
 
-// AllSlots returns the set of all resources.
-func AllSlots() (all Slots) {
-	for kind := range all {
-		all[kind] = [2]uint64{math.MaxUint64, math.MaxUint64}
-	}
-	return all
+// AppendResourceKey appends the key of a resource to buffer.
+func AppendResourceKey(buffer []byte, file resource.File, kind resource.Kind) ResourceKey {
+	return append(order.AppendUint16(append(buffer, uint8(kind)), file.Index), file.Leaf...)
 }
 
-// Contains reports whether the set has the slot of a resource.
-func (s *Slots) Contains(fileIndex uint16, kind resource.Kind) bool {
-	return s[kind][fileIndex/64%2]>>(fileIndex%64)&1 != 0
-}
+// GetLeaf returns the part of the key that is the file's leaf.
+func (k ResourceKey) GetLeaf() []byte { return k[resourceKeyLeafOffset:] }
 
-// Add adds the slot of a resource.
-func (s *Slots) Add(fileIndex uint16, kind resource.Kind) {
-	s[kind][fileIndex/64%2] |= 1 << (fileIndex % 64)
-}
-
-// Remove removes the slot of a resource.
-func (s *Slots) Remove(fileIndex uint16, kind resource.Kind) {
-	s[kind][fileIndex/64%2] &^= 1 << (fileIndex % 64)
-}
-
-// Intersect removes the slots that other lacks, and reports whether there was one.
-func (s *Slots) Intersect(other *Slots) bool {
-	previous := *s
-	for kind := range s {
-		s[kind][0] &= other[kind][0]
-		s[kind][1] &= other[kind][1]
-	}
-	return *s != previous
-}
-
-// Invert replaces the set by its complement.
-func (s *Slots) Invert() {
-	for kind := range s {
-		s[kind] = [2]uint64{^s[kind][0], ^s[kind][1]}
+// ListKinds changes k to the key of each kind of its file in turn.
+func (k ResourceKey) ListKinds() iter.Seq[ResourceKey] {
+	return func(yield func(ResourceKey) bool) {
+		for kind := range uint8(resource.KindCount) {
+			if k[0] = kind; !yield(k) {
+				return
+			}
+		}
 	}
 }
 
-// Unite adds the slots of other.
-func (s *Slots) Unite(other *Slots) {
-	for kind := range s {
-		s[kind][0] |= other[kind][0]
-		s[kind][1] |= other[kind][1]
-	}
+// DelegationRequest follows the request for a delegation lock, and asks for the resources whose grant has earned the offer.
+type DelegationRequest struct {
+	LockAddress
+	File resource.File
+	// Kinds has a bit for each kind.
+	Kinds uint8
 }
 
-func (s *Slots) code(c *Coder) {
-	for kind := range s {
-		code64(c, &s[kind][0])
-		code64(c, &s[kind][1])
-	}
+// Code implements Message.
+func (m DelegationRequest) Code(c *Coder) DelegationRequest {
+	c.begin(TypeDelegationRequest)
+	m.code(c)
+	codeFile(c, &m.File)
+	code8(c, &m.Kinds)
+	return m
 }
 
-// Delegation precedes the grant of a delegation lock. It lets the receiver grant NL, CR and PR on Slots, with Sequence.
+// Delegation lets the holder of a delegation lock grant NL, CR and PR on further resources.
 type Delegation struct {
 	LockAddress
-	Sequence uint64
-	Slots    Slots
+	Resources DelegatedResources
 }
-
-// delegationLength is the encoded size of a Delegation.
-const delegationLength = headerLength + 16 + 8 + 48
 
 // Code implements Message.
 func (m Delegation) Code(c *Coder) Delegation {
 	c.begin(TypeDelegation)
 	m.code(c)
-	code64(c, &m.Sequence)
-	m.Slots.code(c)
+	codeBytes(c, (*[]byte)(&m.Resources))
 	return m
 }
 
-// Redelegation adds the slot of a resource to a delegation, with a number of its own.
-type Redelegation struct {
-	LockAddress
-	Sequence  uint64
-	FileIndex uint16
-	Kind      resource.Kind
+// DelegatedResources is a list of resources. Each has the sequence number of its grants, the length of its key, and that key.
+type DelegatedResources []byte
+
+const delegatedKeyOffset = 8 + 1
+
+// Append returns the list with one more resource.
+func (r DelegatedResources) Append(key ResourceKey, sequence uint64) DelegatedResources {
+	return append(append(order.AppendUint64(r, sequence), uint8(len(key))), key...)
 }
 
-// Code implements Message.
-func (m Redelegation) Code(c *Coder) Redelegation {
-	c.begin(TypeRedelegation)
-	m.code(c)
-	code64(c, &m.Sequence)
-	code16(c, &m.FileIndex)
-	codeEnum(c, &m.Kind, resource.KindCount)
-	return m
+// All returns the keys and the sequence numbers. It ignores an incomplete resource at the end.
+func (r DelegatedResources) All() iter.Seq2[ResourceKey, uint64] {
+	return func(yield func(ResourceKey, uint64) bool) {
+		for rest := r; len(rest) >= delegatedKeyOffset; {
+			end := delegatedKeyOffset + int(rest[delegatedKeyOffset-1])
+			if end > len(rest) || !yield(ResourceKey(rest[delegatedKeyOffset:end]), order.Uint64(rest)) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
 }
 
-// Recall takes all slots but Kept from a delegation. Recalled, or the release of the delegation lock, answers it.
+// Recall takes a resource from a delegate, or all if Key is empty. Recalled, or the release of the delegation lock, answers it.
 type Recall struct {
 	LockAddress
-	Kept Slots
+	Key ResourceKey
 }
 
 // Code implements Message.
 func (m Recall) Code(c *Coder) Recall {
 	c.begin(TypeRecall)
 	m.code(c)
-	m.Kept.code(c)
+	codeBytes(c, (*[]byte)(&m.Key))
 	return m
 }
 
-// Recalled says that the delegate grants nothing outside Kept, and that the master knows all of its locks there.
+// Recalled says that the delegate no longer grants a resource, and that the master knows all of its locks there.
 type Recalled struct {
 	LockAddress
-	Kept Slots
+	Key ResourceKey
 	// RefusalCount counts the delegation's refused registrations. The message is void if the master has refused more.
 	RefusalCount uint32
 }
@@ -132,7 +111,7 @@ func (m Recalled) Code(c *Coder) Recalled {
 	c.begin(TypeRecalled)
 	m.code(c)
 	code32(c, &m.RefusalCount)
-	m.Kept.code(c)
+	codeBytes(c, (*[]byte)(&m.Key))
 	return m
 }
 

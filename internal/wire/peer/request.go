@@ -92,8 +92,6 @@ func (a *Acquisition) getTailLength() (length int) {
 		return length + rangeLength
 	case a.File.Index == resource.SealFileIndex:
 		return length + MaxSealLength
-	case a.File.Index == resource.DelegationFileIndex:
-		return length + delegationLength
 	}
 	return length
 }

@@ -19,7 +19,7 @@ const (
 	TypeReleased
 
 	TypeDelegation
-	TypeRedelegation
+	TypeDelegationRequest
 	TypeRecall
 	TypeRecalled
 	TypeRegister

@@ -1,0 +1,13 @@
+package sim
+
+import "testing"
+
+func TestSeedsWithDelegation(t *testing.T) {
+	if runTracedSeed(t, RunWithDelegation) {
+		return
+	}
+	total := sumResults(t, *seedCount, func(seed uint64) (Result, error) { return RunWithDelegation(seed, nil) })
+	if !t.Failed() && *seedCount >= 300 && min(total.DelegatedCount, total.MigrationCount, total.RebuiltCount, total.ReplayedCount, total.RefusedCount) == 0 {
+		t.Errorf("some kind of event never happened: %+v", total)
+	}
+}
