@@ -202,9 +202,10 @@ func (c *testCluster) removeNode(nodeIndex int) {
 }
 
 func (c *testCluster) applyView() {
-	for _, member := range c.view.Members {
-		next := c.view
-		c.engines[member.ID-1].ApplyView(&next)
+	for _, e := range c.engines {
+		if next := c.view; next.FindMember(e.node.Self) != nil {
+			e.ApplyView(&next)
+		}
 	}
 }
 

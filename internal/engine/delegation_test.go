@@ -156,3 +156,17 @@ func TestRecallDoesNotWaitForALazyConfirmation(t *testing.T) {
 	c.transfer(c.engines[0], c.engines[1]) // the registration's confirmation, which the release has replaced
 	c.expectEvent(wire.EventGranted)
 }
+
+func TestDelegationOfUnusedResourcesEnds(t *testing.T) {
+	c := newTestCluster(t, 3, 16<<20, firstNodeMasters)
+	for index := range 100 {
+		c.acquireDelegation(1, fmt.Sprintf("f.%02d", index))
+	}
+	for range 60 {
+		c.acquireDelegation(1, "f.00")
+		c.advanceTime(time.Second)
+	}
+	c.stalled = c.engines[1]
+	c.lock(2, 0, []byte("f.50"), resource.EX, 0)
+	c.expectEvent(wire.EventGranted)
+}

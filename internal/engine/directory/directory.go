@@ -13,6 +13,7 @@ package directory
 import (
 	"fmt"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
@@ -44,16 +45,18 @@ type Directory struct {
 	claims    map[arena.Cell]*claim // by group
 	witness   witnessState
 
-	userBuffer peer.MemberList
+	sortedUsers map[*entryRecord][]view.MemberID
+	userBuffer  peer.MemberList
 }
 
 // New returns the directory of host, and registers its message handlers there.
 func New(host *node.Node) *Directory {
 	d := &Directory{
-		Node:    host,
-		shards:  make([]shardState, len(host.View.Shards)),
-		orphans: network.NewWaitQueue[arena.Cell](host.Network),
-		claims:  make(map[arena.Cell]*claim),
+		Node:        host,
+		shards:      make([]shardState, len(host.View.Shards)),
+		orphans:     network.NewWaitQueue[arena.Cell](host.Network),
+		sortedUsers: make(map[*entryRecord][]view.MemberID),
+		claims:      make(map[arena.Cell]*claim),
 	}
 	d.witness.certificates, d.witness.received = make(map[int]*certificate), make(map[int]peer.GroupFilter)
 	d.witness.waiting = container.NewQueue[witnessedStep](host.Memory.HeapBytes)

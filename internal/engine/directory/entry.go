@@ -30,7 +30,7 @@ type entryRecord struct {
 	attemptCount uint8
 	generation   arena.Uint64
 	master       view.MemberID
-	// users and the list at moreUsers hold the group's users, with zeros in between.
+	// users and the list at moreUsers hold the group's users, with zeros in between. See also largeusers.go.
 	users     [3]view.MemberID
 	moreUsers arena.Cell
 	// cellCount is the size of an orphan, or zero if it has not been measured.
@@ -113,6 +113,9 @@ func (d *Directory) deleteEntry(groupCell arena.Cell) {
 	d.stateCounts[entryMastered]--
 	d.getShard(group.Hash).entryCount--
 	d.deleteClaim(groupCell)
+	if entry.moreUsers != 0 {
+		d.setSortedUsers(entry, nil)
+	}
 	for cell := entry.moreUsers; cell != 0; {
 		next := d.getUsers(cell).next
 		d.Cells.Free(cell)

@@ -36,9 +36,13 @@ func (d *Directory) eachSlot(entry *entryRecord) iter.Seq[*view.MemberID] {
 }
 
 func (d *Directory) addUser(entry *entryRecord, user view.MemberID) {
+	if _, isListed := slices.BinarySearch(d.getSortedUsers(entry), user); isListed {
+		return
+	}
 	var free *view.MemberID
+	slotCount := 0
 	for slot := range d.eachSlot(entry) {
-		if *slot == user {
+		if slotCount++; *slot == user {
 			return
 		}
 		if free == nil && !d.IsAlive(*slot) {
@@ -48,6 +52,10 @@ func (d *Directory) addUser(entry *entryRecord, user view.MemberID) {
 	switch {
 	case free != nil:
 		*free = user
+	case slotCount >= maxLinkedUserCount:
+		if !d.addSortedUser(entry, user) {
+			entry.flags |= hasUnlistedUsers
+		}
 	case !d.Memory.CanAllocate(1, d.Memory.Admission):
 		entry.flags |= hasUnlistedUsers
 	default:
@@ -70,10 +78,16 @@ func (d *Directory) listUsers(groupCell arena.Cell) peer.MemberList {
 		}
 		return d.userBuffer
 	}
-	for slot := range d.eachSlot(entry) {
-		if d.IsAlive(*slot) && !slices.Contains(predecessors, *slot) {
-			d.userBuffer = d.userBuffer.Append(*slot)
+	listUser := func(id view.MemberID) {
+		if d.IsAlive(id) && (!d.IsReplaced(id) || !slices.Contains(predecessors, id)) {
+			d.userBuffer = d.userBuffer.Append(id)
 		}
+	}
+	for slot := range d.eachSlot(entry) {
+		listUser(*slot)
+	}
+	for _, id := range d.getSortedUsers(entry) {
+		listUser(id)
 	}
 	for _, id := range predecessors {
 		d.userBuffer = d.userBuffer.Append(id)
@@ -93,5 +107,6 @@ func (d *Directory) handleForget(sender view.MemberID, message peer.Forget) {
 				*slot = 0
 			}
 		}
+		d.removeSortedUser(entry, sender)
 	}
 }

@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -141,4 +142,28 @@ func FuzzReceive(f *testing.F) {
 			t.Errorf("received %x at once and %x in fragments", whole, fragmented)
 		}
 	})
+}
+
+func TestTruncatedFieldsSurviveTheirWraparound(t *testing.T) {
+	const firstOffset, firstVersion = 1<<32 - 100, 1<<30 - 5
+	sender, receiver := newEndpoint(), newEndpoint()
+	sender.firstOffset, sender.sealedOffset, sender.acknowledgedOffset, receiver.processedOffset = firstOffset, firstOffset, firstOffset, firstOffset
+	sender.node.WorkerVersion, receiver.node.WorkerVersion = firstVersion, firstVersion
+	for range 10 {
+		sender.node.WorkerVersion++
+		sender.node.Window = uint8(sender.node.WorkerVersion % 4)
+		sender.Append([]byte("message"))
+		sender.readOutput(100)
+		receiver.Append(nil)
+		receiver.readOutput(100) // with the earlier version
+		if err := errors.Join(sender.deliverTo(receiver, 100), receiver.deliverTo(sender, 100)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const frameLength = frameHeaderLength + len("message")
+	if sender.node.WorkerVersion != firstVersion+10 || receiver.node.WorkerVersion != firstVersion+10 || sender.GetBacklog() != frameLength ||
+		receiver.PeerWindow != sender.node.Window {
+		t.Errorf("the versions are %d and %d, the backlog is %d and the window %d, expected %d, %d and %d", sender.node.WorkerVersion,
+			receiver.node.WorkerVersion, sender.GetBacklog(), receiver.PeerWindow, firstVersion+10, frameLength, sender.node.Window)
+	}
 }

@@ -1,0 +1,102 @@
+package delegation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+func buildKey(index int, kind resource.Kind) peer.ResourceKey {
+	return peer.AppendResourceKey(nil, resource.NewLeafFile(fmt.Appendf(nil, "file%dx", index)), kind)
+}
+
+func addDelegates(term *Term, count int) []*Delegate {
+	for index := range count {
+		term.AddDelegate(view.MemberID(index+1), 1, true)
+	}
+	return slices.Collect(term.ListDelegates())
+}
+
+func readResource(term *Term, reader *Delegate, index int, kind resource.Kind) *Resource {
+	target := term.Find(buildKey(index, kind))
+	if target == nil {
+		target = term.Open(buildKey(index, kind), 1)
+	}
+	term.AddReader(reader, target)
+	return target
+}
+
+func TestRecallVisitsEachHolderAFewTimes(t *testing.T) {
+	const delegateCount, demotedCount = 2000, 1600
+	var term Term
+	var target *Resource
+	delegates := addDelegates(&term, delegateCount)
+	for _, reader := range delegates {
+		target = readResource(&term, reader, 0, resource.Write)
+	}
+	target.State = Revoked
+	visitCount := 0
+	mayGrant := func() bool {
+		return term.MayGrant(target, 0, func(id view.MemberID) bool { visitCount++; return id <= demotedCount })
+	}
+	for index, holder := range delegates[demotedCount:] {
+		if !mayGrant() || !term.Return(holder, target) {
+			t.Fatalf("holder %d is in service, but is not awaited", index)
+		}
+	}
+	for range 100 {
+		if mayGrant() {
+			t.Fatal("a demoted holder may grant")
+		}
+	}
+	if visitCount > 3*delegateCount {
+		t.Errorf("the recall made %d visits, expected at most %d", visitCount, 3*delegateCount)
+	}
+	if !term.MayGrant(target, 1, func(id view.MemberID) bool { return id != 7 }) {
+		t.Error("a promoted holder is not awaited")
+	}
+}
+
+func TestReadAheadGrowsAndSkipsUnpopularResources(t *testing.T) {
+	const popularCount = 100
+	var term Term
+	delegates := addDelegates(&term, popularReaderCount+1)
+	for index := range 2 * popularCount {
+		for _, reader := range delegates[index%2 : popularReaderCount] {
+			readResource(&term, reader, index, resource.Write)
+		}
+	}
+	reader := delegates[popularReaderCount]
+	var counts []int
+	for index := 1; index < 10; index += 2 {
+		count := 0
+		term.ReadAhead(reader, readResource(&term, reader, index, resource.Write), func(*Resource) bool { count++; return true })
+		counts = append(counts, count)
+	}
+	if expected := []int{0, 3, 15, 63, 19}; !slices.Equal(counts, expected) {
+		t.Errorf("the misses got %v further resources, expected %v", counts, expected)
+	}
+}
+
+func TestTermReturnsItsMemory(t *testing.T) {
+	var term Term
+	delegates := addDelegates(&term, 200)
+	emptyBytes := term.CountBytes()
+	for index, reader := range delegates {
+		readResource(&term, reader, index%10, resource.Write)
+		readResource(&term, reader, index%10, resource.Meta)
+	}
+	if term.CountNamedFiles() != 10 || term.CountWorkerLocks() != len(delegates)*(SpareLockCount+2) {
+		t.Errorf("the term has %d files and %d locks, expected 10 and %d", term.CountNamedFiles(), term.CountWorkerLocks(), len(delegates)*(SpareLockCount+2))
+	}
+	for _, removed := range delegates {
+		term.RemoveDelegate(removed)
+	}
+	if term.CountBytes() != emptyBytes || term.CountNamedFiles()+term.CountWorkerLocks()+term.CountDelegates() != 0 {
+		t.Errorf("%d bytes remain, expected %d: %+v", term.CountBytes(), emptyBytes, term)
+	}
+}
