@@ -8,6 +8,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/engine"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
@@ -30,7 +31,7 @@ func (d *Daemon) restoreSeals(self view.MemberID) {
 	d.sealSave.incarnation = d.view.FindMember(self).Incarnation
 	saved := d.registry.TakeSavedSeals()
 	if predecessor := d.view.FindPredecessor(self); predecessor != nil && predecessor.Incarnation == saved.Incarnation {
-		d.engine.RestoreSeals(saved.Filters, saved.ReplayedMembers)
+		d.engine.RestoreSeals(saved.Filters, engine.ReplayedMembers{Servers: saved.ReplayedMembers, WorkerVersion: saved.WorkerVersion})
 	}
 }
 
@@ -55,7 +56,8 @@ func (d *Daemon) saveNewSeals() {
 // startSealSave prefers the fragments of lowest depth, which have the most descendants.
 func (d *Daemon) startSealSave(stamp uint64) {
 	saved := registry.SavedSeals{Incarnation: d.sealSave.incarnation, Stamp: stamp, Filters: d.engine.ListSeals()}
-	saved.ReplayedMembers, d.sealSave.epoch = d.engine.ListReplayedMembers(), d.view.Epoch
+	replayed := d.engine.ListReplayedMembers()
+	saved.ReplayedMembers, saved.WorkerVersion, d.sealSave.epoch = replayed.Servers, replayed.WorkerVersion, d.view.Epoch
 	compareDepths := func(a, b string) int { return resource.GetDepth([]byte(a)) - resource.GetDepth([]byte(b)) }
 	remainingBytes := d.computeSaveLimit()
 	for _, key := range slices.SortedFunc(maps.Keys(saved.Filters), compareDepths) {

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/requester"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -91,9 +90,9 @@ func (e *Engine) CountSeals() int { return e.requester.CountSeals() }
 func (e *Engine) ListSeals() map[string]resource.Filter { return e.requester.ListSeals() }
 
 // RestoreSeals takes seals that the predecessor held at its exit. It is called at most once, before the first replay.
-func (e *Engine) RestoreSeals(filters map[string]resource.Filter, replayedMembers []view.MemberID) {
+func (e *Engine) RestoreSeals(filters map[string]resource.Filter, replayedMembers ReplayedMembers) {
 	e.requester.RestoreSeals(filters, replayedMembers)
 }
 
 // ListReplayedMembers returns the second argument of the successor's RestoreSeals.
-func (e *Engine) ListReplayedMembers() []view.MemberID { return e.requester.ListReplayedMembers() }
+func (e *Engine) ListReplayedMembers() ReplayedMembers { return e.requester.ListReplayedMembers() }

@@ -42,6 +42,8 @@ type (
 	SessionID = requester.SessionID
 	// Output receives what the engine has for its clients.
 	Output = requester.Output
+	// ReplayedMembers describes the members that will send no further replay.
+	ReplayedMembers = requester.ReplayedMembers
 )
 
 // Engine is the lock state and protocol of one incarnation of one node.

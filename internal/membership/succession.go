@@ -136,7 +136,9 @@ func (d *draft) removePredecessor(member *replicated.Record) {
 			JoinEpoch: p.JoinEpoch, JoinVersion: p.JoinVersion, Version: d.Version,
 			Cause: member.Cause, IsReplaced: member.Cause == "",
 		})
-		member.Predecessor = replicated.Predecessor{}
+		if member.Predecessor = (replicated.Predecessor{}); member.IsWorker() {
+			member.ReplayEndVersion = d.WorkerVersion + 1
+		}
 	}
 }
 

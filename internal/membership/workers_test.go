@@ -304,6 +304,12 @@ func TestWorkersSurviveRestartOfAllDaemons(t *testing.T) {
 		if index := slices.IndexFunc(predecessors, func(p *simProcess) bool { return !p.isAdopted }); index >= 0 {
 			s.failf("node %d has lost its locks", index+1)
 		}
+		workers := s.hosts[0].process.view.Workers
+		for worker := range workers.All() {
+			if worker.ReplayEndVersion == 0 || worker.ReplayEndVersion > workers.Version() {
+				s.failf("node %d has ended its replay at version %d, expected 1 to %d", worker.Node, worker.ReplayEndVersion, workers.Version())
+			}
+		}
 	})
 }
 

@@ -46,6 +46,8 @@ type Member struct {
 	// Successor, unless it is zero, is the next daemon of the same node. This member, its predecessor,
 	// has exited and is demoted for good. It stays in the view until the successor has adopted its locks.
 	Successor MemberID `json:"successor,omitempty"`
+	// ReplayEndVersion is the version of the worker table that removed a worker's predecessor, or zero.
+	ReplayEndVersion uint32 `json:"replay_end_version,omitempty"`
 }
 
 // IsDemoted reports whether the member has been found silent. It keeps its locks, but its shards

@@ -14,8 +14,10 @@ type SavedSeals struct {
 	Stamp uint64
 	// Filters is indexed by group key.
 	Filters map[string]resource.Filter
-	// ReplayedMembers lists the members that had no predecessor.
+	// ReplayedMembers lists the servers that had no predecessor.
 	ReplayedMembers []view.MemberID
+	// WorkerVersion is the latest version of the worker table that the daemon had heard of.
+	WorkerVersion uint32
 }
 
 // SaveSeals replaces the file beside socketPath. It is not called concurrently.

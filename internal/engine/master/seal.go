@@ -128,10 +128,8 @@ func (m *Master) prepareSeal(
 // canRestoreSeal reports whether a copy has no seal, and awaits only predecessors, among them that of successor.
 func (m *Master) canRestoreSeal(cell arena.Cell, groupCopy *Copy, successor view.MemberID) bool {
 	partial := m.findPartial(cell)
-	isOtherWorker := func(id view.MemberID) bool { return m.Network.IsWorker(id) && id != m.FindPredecessor(successor) }
 	return groupCopy.flags&isSealed == 0 && partial != nil && m.findTerm(cell, groupCopy) == nil &&
-		slices.Contains(partial.awaited, m.FindPredecessor(successor)) && !slices.ContainsFunc(partial.awaited, m.MayBeRunning) &&
-		!slices.ContainsFunc(partial.awaited, isOtherWorker)
+		slices.Contains(partial.awaited, m.FindPredecessor(successor)) && !slices.ContainsFunc(partial.awaited, m.MayBeRunning)
 }
 
 // handleSavedSeal restores the seal that a predecessor's lock has kept in force. It ignores the
@@ -139,6 +137,14 @@ func (m *Master) canRestoreSeal(cell arena.Cell, groupCopy *Copy, successor view
 func (m *Master) handleSavedSeal(sender view.MemberID, message peer.SavedSeal) {
 	cell, groupCopy := m.findServedCopy(sender, message.Reference)
 	if groupCopy == nil || !m.canRestoreSeal(cell, groupCopy, sender) || !m.Memory.CanAllocate(sealCells, m.Memory.Rebuild) {
+		return
+	}
+	// The sender has made this check for the servers, but may know no other worker.
+	mayHaveIgnoredSeal := func(id view.MemberID) bool {
+		worker := m.View.Workers.Find(id)
+		return worker != nil && (worker.ReplayEndVersion > message.WorkerVersion || m.FindPredecessor(id) != 0)
+	}
+	if slices.ContainsFunc(m.Network.Replaced, mayHaveIgnoredSeal) {
 		return
 	}
 	containsAllFiles := true

@@ -35,7 +35,7 @@ type replayState struct {
 	// savedSeals holds the predecessor's seals by group key, until the replay is finished.
 	savedSeals map[string]*savedSeal
 	// replayedMembers is the argument of RestoreSeals.
-	replayedMembers []view.MemberID
+	replayedMembers ReplayedMembers
 	// hasEnded is set once the clients have sent their last replay.
 	hasEnded bool
 }

@@ -39,22 +39,27 @@ func (r *Requester) ListSeals() map[string]resource.Filter {
 	return filters
 }
 
-// ListReplayedMembers returns the servers, and the node itself, that will send no further replay.
-func (r *Requester) ListReplayedMembers() (members []view.MemberID) {
+// ReplayedMembers describes the members that will send no further replay.
+type ReplayedMembers struct {
+	Servers []view.MemberID
+	// WorkerVersion stands for the workers whose view.Member.ReplayEndVersion is not above it.
+	WorkerVersion uint32
+}
+
+// ListReplayedMembers returns the members that will send no further replay.
+func (r *Requester) ListReplayedMembers() ReplayedMembers {
+	members := ReplayedMembers{WorkerVersion: r.Network.WorkerVersion}
 	for index := range r.View.Members {
 		if id := r.View.Members[index].ID; r.FindPredecessor(id) == 0 {
-			members = append(members, id)
+			members.Servers = append(members.Servers, id)
 		}
-	}
-	if r.IsWorker && r.FindPredecessor(r.Self) == 0 {
-		members = append(members, r.Self)
 	}
 	return members
 }
 
 // RestoreSeals takes seals that the predecessor held at its exit, and any result of its ListReplayedMembers.
 // It is called at most once, before the first replay.
-func (r *Requester) RestoreSeals(filters map[string]resource.Filter, replayedMembers []view.MemberID) {
+func (r *Requester) RestoreSeals(filters map[string]resource.Filter, replayedMembers ReplayedMembers) {
 	r.replay.replayedMembers = replayedMembers
 	r.replay.savedSeals = make(map[string]*savedSeal, len(filters))
 	for key, filter := range filters {
@@ -80,8 +85,7 @@ func (r *Requester) findUnofferedSeal(groupCell arena.Cell, reference peer.Refer
 	saved := r.replay.savedSeals[string(r.Groups.LoadKey(r.Groups.Get(groupCell)))]
 	// Any other member may have replayed a child's file into a copy without the seal. After its exit, no copy shows that.
 	mayHaveIgnoredSeal := func(id view.MemberID) bool {
-		isOtherWorker := r.Network.IsWorker(id) && id != r.FindPredecessor(r.Self) // the master checks those
-		return !isOtherWorker && !slices.Contains(r.replay.replayedMembers, id)
+		return !r.Network.IsWorker(id) && !slices.Contains(r.replay.replayedMembers.Servers, id) // the master checks the workers
 	}
 	if saved == nil || saved.offeredTo == reference || slices.ContainsFunc(r.Network.Replaced, mayHaveIgnoredSeal) {
 		return nil
@@ -92,6 +96,8 @@ func (r *Requester) findUnofferedSeal(groupCell arena.Cell, reference peer.Refer
 func (r *Requester) offerSavedSeal(groupCell arena.Cell, reference peer.Reference) {
 	if saved := r.findUnofferedSeal(groupCell, reference); saved != nil {
 		saved.offeredTo = reference
-		network.Send(r.Network, r.getLocation(groupCell).master, peer.SavedSeal{Reference: reference, Filter: saved.filter})
+		network.Send(r.Network, r.getLocation(groupCell).master, peer.SavedSeal{
+			Reference: reference, Filter: saved.filter, WorkerVersion: r.replay.replayedMembers.WorkerVersion,
+		})
 	}
 }

@@ -60,6 +60,14 @@ func TestSavedSealsKeepDirectorySplit(t *testing.T) {
 	requireSplitAfterTwoRestarts(t, "save-seals 2\nsave-seals 3\n")
 }
 
+// Only workers have the seal, and they restart together with its master.
+func TestSavedSealsOfWorkersKeepDirectorySplit(t *testing.T) {
+	requireLastEvent(t, "start 3 demotion fragments\njoin worker\njoin worker\nmove /t/a 2\nlock 4a /t/a EX\nlock 4a /t/b EX\nlock 5a /t/c EX\n"+
+		"save-seals 4\nsave-seals 5\nbatch exit 2, exit 4, exit 5, hold-replay 5a, replace 2, replace 4, replace 5, hold-replay 7\nwait 1s\n"+
+		"finish-replay 8a\nfinish-replay 7\nwait 1s\npin /t/a 1\nwait 1s\nmove /t/c 3\nwait 1s\ndump /t/a\n",
+		"master=1 pinned=true granted=[4:EX] waiting=[] error=<nil>")
+}
+
 // Node 3's successor has no seal, and replays /t/c into the first fragment. The saved seal would route that name to a child.
 func TestSavedSealIsIgnoredAfterReplayOfChildFile(t *testing.T) {
 	requireLastEvent(t, "start 4 demotion fragments\nmove /t/a 2\nlock 2a /t/a EX\nlock 2a /t/b EX\nlock 3a /t/c EX\nlock 2a /t/d EX\n"+
@@ -79,7 +87,7 @@ func requireSplitAfterTwoRestarts(t *testing.T, preparation string) {
 // The master refuses the replays until the delegate has answered. They are too many for one flush.
 func TestPostponedReplaysLeaveTheNodeIdle(t *testing.T) {
 	requireLastEvent(t, "start 4 demotion acyclic\nmove f.00 3\nlock 1a f.00 EX\n"+strings.Repeat("lock 2a f.00 EX meta=PR\n", 1500)+
-		"lock 4a f.01 PR delegate\nlock 4b f.01 PR delegate\nexit 2\nbatch stall 4 3, replace 2\nlock 1b g EX\n", "1b granted g EX")
+		"lock 4a f.01 PR delegate\nlock 4b f.00 NL delegate meta=PR try\nexit 2\nbatch stall 4 3, replace 2\nlock 1b g EX\n", "1b granted g EX")
 }
 
 func TestHandoverOutlastsSilentDirectory(t *testing.T) {

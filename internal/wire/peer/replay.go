@@ -37,12 +37,15 @@ func (m Replay) Code(c *Coder) Replay {
 type SavedSeal struct {
 	Reference
 	Filter resource.Filter
+	// WorkerVersion is the latest version of the worker table that the predecessor had heard of when it saved the seal.
+	WorkerVersion uint32
 }
 
 // Code implements Message.
 func (m SavedSeal) Code(c *Coder) SavedSeal {
 	c.begin(TypeSavedSeal)
 	m.code(c)
+	code32(c, &m.WorkerVersion)
 	codeFilter(c, &m.Filter)
 	return m
 }
