@@ -241,10 +241,12 @@ type counters struct {
 	lockWaitTime, lastUseTime atomic.Int64
 	lastThreadID              atomic.Uint32
 	jobs                      jobTracker
+	byOpcode                  fusedev.RequestCounter
 }
 
 func (c *counters) countRequest(request fusedev.Request) {
 	c.requestCount.Add(1)
+	c.byOpcode.Add(request.GetOpcode(), 1)
 	// The kernel's own requests have no thread, and monitoring calls statfs on an idle mount.
 	if threadID := request.GetCaller().Pid; threadID != 0 && request.GetOpcode() != fusedev.OpcodeStatFs {
 		previousTime := time.Duration(c.lastUseTime.Swap(int64(boottime.Now())))

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
 // readExtendedAttributes runs read, which returns a length, under the meta lock.
@@ -64,6 +65,9 @@ func (fs *fileSystem) getVirtualAttribute(from caller, nodeID uint64, key string
 			content = fs.lockspace + "\x00" + fs.getResource(key, target, loftlock.Write).Name
 		case "source":
 			content = fs.source.pathInFileSystem
+		case "requests":
+			fs.counters.byOpcode.Add(fusedev.OpcodeGetXAttr, -1) // The query does not count itself.
+			content = fs.counters.byOpcode.String()
 		case "barrier":
 			return fs.passCloseBarrier(from, target)
 		default:

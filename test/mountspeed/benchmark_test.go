@@ -1,0 +1,125 @@
+package mountspeed
+
+import (
+	"crypto/rand"
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+var (
+	targetsFlag   = flag.String("targets", "bare,bindfs,mount", "the file systems to compare, separated by commas")
+	warmDelayFlag = flag.Duration("warm-delay", 1200*time.Millisecond, "the idle time before the timed run of a warm row")
+)
+
+// comparison is one source, and the file systems through which it is accessed.
+type comparison struct {
+	source string
+	mounts *mountSet
+	// rootsByTarget has the path of the source on each node.
+	rootsByTarget map[string][]string
+}
+
+func startBindfs(b *testing.B, source string) (mountpoints []string) {
+	for range benchmarkNodeCount {
+		mountpoint := createPublicDirectory(b)
+		requireNoError(b, exec.Command("bindfs", source, mountpoint).Run())
+		b.Cleanup(func() { requireNoError(b, unix.Unmount(mountpoint, unix.MNT_DETACH)) })
+		mountpoints = append(mountpoints, mountpoint)
+	}
+	return mountpoints
+}
+
+// BenchmarkWorkloads reports the median time of each target, and the mount's requests and lock operations. An iteration
+// visits all targets, so that other load affects them alike. Each run has new files, which are in the source's page cache.
+func BenchmarkWorkloads(b *testing.B) {
+	skipWithoutMountCapability(b)
+	c := comparison{source: createPublicDirectory(b), rootsByTarget: map[string][]string{}}
+	c.mounts = startMounts(b, benchmarkNodeCount, c.source)
+	for target := range strings.SplitSeq(*targetsFlag, ",") {
+		switch target {
+		case "bare":
+			c.rootsByTarget[target] = slices.Repeat([]string{c.source}, benchmarkNodeCount)
+		case "bindfs":
+			c.rootsByTarget[target] = startBindfs(b, c.source)
+		case "mount":
+			c.rootsByTarget[target] = c.mounts.mountpoints
+		default:
+			b.Fatalf("-targets has %q: expected bare, bindfs or mount", target)
+		}
+	}
+	for _, row := range workloads {
+		b.Run(row.name, func(b *testing.B) { c.runRow(b, row, false) })
+		if row.hasWarmRow {
+			b.Run(row.name+"-warm", func(b *testing.B) { c.runRow(b, row, true) })
+		}
+	}
+}
+
+func (c *comparison) runRow(b *testing.B, row workload, isWarm bool) {
+	if _, err := exec.LookPath(row.program); row.program != "" && err != nil {
+		b.Skip(err)
+	}
+	samplesByUnit := map[string][]float64{}
+	for b.Loop() {
+		for target := range c.rootsByTarget {
+			paths := c.prepareRun(b, row, target, isWarm)
+			requestCount, operationCount := sumCounts(c.mounts.countRequests()), c.mounts.countLockOperations(b)
+			startTime := time.Now()
+			requireNoError(b, row.run(paths))
+			measurements := map[string]float64{target + "-ms": time.Since(startTime).Seconds() * 1000}
+			if target == "mount" {
+				measurements["requests"] = float64(sumCounts(c.mounts.countRequests()) - requestCount)
+				measurements["lock-ops"] = float64(c.mounts.countLockOperations(b) - operationCount)
+			}
+			for unit, value := range measurements {
+				samplesByUnit[unit] = append(samplesByUnit[unit], value)
+			}
+			// Dirty pages would otherwise be written during later rows.
+			requireNoError(b, os.RemoveAll(paths[0]))
+		}
+	}
+	for unit, samples := range samplesByUnit {
+		slices.Sort(samples)
+		b.ReportMetric((samples[len(samples)/2]+samples[(len(samples)-1)/2])/2, unit)
+	}
+	b.ReportMetric(0, "ns/op")
+}
+
+// prepareRun returns the paths of a new directory on target.
+func (c *comparison) prepareRun(b *testing.B, row workload, target string, isWarm bool) (paths []string) {
+	name := rand.Text()
+	directory := filepath.Join(c.source, name)
+	requireNoError(b, errors.Join(os.Mkdir(directory, 0o777), os.Chmod(directory, 0o777)))
+	if row.populate != nil {
+		requireNoError(b, row.populate(directory))
+	}
+	for _, root := range c.rootsByTarget[target] {
+		paths = append(paths, filepath.Join(root, name))
+	}
+	if row.prepare != nil {
+		requireNoError(b, row.prepare(paths))
+	}
+	if isWarm {
+		requireNoError(b, row.run(paths))
+	}
+	if isWarm && target != "bare" {
+		time.Sleep(*warmDelayFlag)
+	}
+	return paths
+}
+
+func sumCounts(counts map[string]int) (total int) {
+	for _, count := range counts {
+		total += count
+	}
+	return total
+}
