@@ -21,7 +21,7 @@ import (
 )
 
 // mountType is the file system type of a Loftlock mount.
-const mountType = "fuse.loftlock"
+const mountType = procfs.LoftlockMountType
 
 // The extended attributes of a Loftlock mount.
 const (
@@ -145,7 +145,7 @@ func getBootID(ctx context.Context, client *loftlock.Client) (string, error) {
 // findVolume identifies the file system on device, which contains the resolved filePath.
 func findVolume(device uint64, filePath, lockspace, bootID string) (found volume, err error) {
 	found = volume{lockspace: lockspace, prefix: fmt.Sprintf("//%s-%d/", bootID, device)}
-	mounts, err := mountinfo.GetMounts(nil)
+	mounts, err := procfs.ReadMounts(nil)
 	if err != nil {
 		return found, err
 	}

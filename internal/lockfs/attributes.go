@@ -67,7 +67,7 @@ func (fs *fileSystem) readReportedAttributes(target *node, isLocked bool, out *f
 	}
 	if reported := (permissions{out.Mode, out.Owner}); reported != bounds.permissions {
 		// The first reply creates the inode, except that of the root, which starts with mode 0.
-		bounds.permissions, bounds.mayHaveOldPermissions = reported, bounds.isReported || target.id == fuse.FUSE_ROOT_ID
+		bounds.permissions, bounds.mayHaveOldPermissions = reported, bounds.isReported || target == fs.root
 	}
 	bounds.addCandidate(out.Size)
 	return nil
@@ -109,7 +109,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		target.size.observeRequest(from)
 		target.cache.readers.observeRequest(from)
 		defer target.size.history.observeRequest(from)
-		if in.NodeId == fuse.FUSE_ROOT_ID { // It has no lookup.
+		if in.NodeId == fs.root.id { // It has no lookup.
 			if err := from.waitForChannel(fs.lifetime, fs.moves.watchDirectory(target, in.Caller)); err != nil {
 				return err
 			}

@@ -75,6 +75,7 @@ type fileSystem struct {
 	sourceChangeMutex sync.RWMutex
 
 	source             source
+	root               *node
 	owner              fuse.Owner
 	maxIdleCount       int
 	maxDescriptorCount int

@@ -58,6 +58,10 @@ func (h *handoverListener) checkSuccessor(successor handoverSocket) error {
 	if err == nil && (message.Settings == nil || *message.Settings != h.settings) {
 		return fmt.Errorf("it has the settings %+v, so unmount it to change them", h.settings)
 	}
+	if err == nil && message.FormatLevel < formatLevel {
+		return fmt.Errorf("its state has format level %d and the new process reads at most %d, so unmount it to run an older release",
+			formatLevel, message.FormatLevel)
+	}
 	// Otherwise the interim process of an earlier mount would replace this one, and then stop.
 	if message.InterimParentPID != 0 && message.InterimParentPID != os.Getpid() {
 		return errors.New("another process has replaced the one that started this interim process")

@@ -133,7 +133,8 @@ func TestFailedHandoverLeavesMountServing(t *testing.T) {
 	for _, version := range []int{handoverVersion + 1, handoverVersion} {
 		previous := dialPredecessor(&Options{Source: f.source, Mountpoint: f.mounts[2].mountpoint, MaxCachedFiles: 1})
 		f.check(previous.sendMessage(handoverMessage{
-			Settings: &mountSettings{version, f.source, DefaultLockspace, f.cluster.GetSocketPath(3), false},
+			Settings:    &mountSettings{version, f.source, DefaultLockspace, f.cluster.GetSocketPath(3), false},
+			FormatLevel: formatLevel,
 		}))
 		_, descriptors, err := previous.receiveMessage()
 		if isRefused := err != nil && strings.Contains(err.Error(), "settings"); isRefused != (version != handoverVersion) {
@@ -228,7 +229,8 @@ func TestCloseThatAKilledMountHasRead(t *testing.T) {
 	previous := dialPredecessor(&Options{Source: f.source, Mountpoint: f.mounts[2].mountpoint, MaxCachedFiles: 1})
 	defer previous.Close()
 	f.check(previous.sendMessage(handoverMessage{
-		Settings: &mountSettings{handoverVersion, f.source, DefaultLockspace, f.cluster.GetSocketPath(3), false},
+		Settings:    &mountSettings{handoverVersion, f.source, DefaultLockspace, f.cluster.GetSocketPath(3), false},
+		FormatLevel: formatLevel,
 	}))
 	time.Sleep(maxAttemptTime)
 	f.check(runInHolder(`ends[1].close()`))

@@ -30,6 +30,8 @@ const (
 // then sends an empty message with its descriptors for the daemon, and the mount commits with an empty message.
 type handoverMessage struct {
 	Settings *mountSettings
+	// FormatLevel comes with Settings, and is the successor's formatLevel.
+	FormatLevel int
 	// InterimParentPID comes with the Settings of an interim process, which may replace only its parent.
 	InterimParentPID int
 	State            *mountState

@@ -21,6 +21,9 @@ const handoverVersion = 1
 // savedSlotCount omits executionSlot, which the handles restore.
 const savedSlotCount = nameSlot + 1
 
+// formatLevel rises instead if only an older successor would be wrong, so that this release can still replace an older one.
+const formatLevel = 1
+
 // descriptorIndex selects one of the descriptors that come with a mountState, or is noDescriptor.
 type descriptorIndex int
 

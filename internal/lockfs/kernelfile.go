@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
@@ -15,7 +14,7 @@ const fuseHandleType = 0x81
 // openKernelFile returns an O_PATH descriptor of target on this mount, or noDescriptor. A path would need lookups,
 // which can wait for other locks. It needs the size's mutex.
 func (fs *fileSystem) openKernelFile(from caller, target *node) int {
-	if target.id == fuse.FUSE_ROOT_ID && fs.owner.Uid != 0 {
+	if target == fs.root && fs.owner.Uid != 0 {
 		if descriptor, err := unix.Open(fs.mountpoint, pathFlags, 0); err == nil {
 			return fs.keepIfTarget(descriptor, target)
 		}

@@ -75,8 +75,8 @@ type attachment struct {
 	staleDevice uint64
 }
 
-// attachMount creates the connection, and replaces a stale mount with it.
-func attachMount(options *Options, subtype string) (device fusedev.Device, attached attachment, err error) {
+// attachMount creates the connection, and replaces a stale mount with it. It tries root first if other users have access.
+func attachMount(options *Options, subtype string, root *subdirectoryRoot) (device fusedev.Device, attached attachment, err error) {
 	target := options.getMountTarget()
 	mountOptions := fusedev.MountOptions{Source: options.Source, Subtype: subtype, AllowOther: options.AllowOther}
 	attached.mountpoint = options.Mountpoint
@@ -90,7 +90,12 @@ func attachMount(options *Options, subtype string) (device fusedev.Device, attac
 			return 0, attached, err
 		}
 	}
-	device, err = fusedev.Mount(target, mountOptions)
+	if options.AllowOther {
+		device, err = root.mount(target, mountOptions)
+	}
+	if !options.AllowOther || err != nil { // A chroot or a seccomp filter may prevent the faster form.
+		device, err = fusedev.Mount(target, mountOptions)
+	}
 	switch {
 	case attached.staleDevice == 0:
 	case err == nil:
@@ -128,14 +133,19 @@ func (a attachment) detachStaleMount() error {
 	return fusedev.Detach(a.mountpoint)
 }
 
+// enterPrivateMountNamespace keeps the later mounts and unmounts of the calling thread from all others.
+func enterPrivateMountNamespace() error {
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		return err
+	}
+	return unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, "")
+}
+
 // runBelowStaleMount runs operation on a thread for which mountpoint has no stale mount. It needs root.
 func runBelowStaleMount(mountpoint string, operation func() error) error {
 	result := make(chan error)
 	go runOnPrivateThread(func() {
-		err := unix.Unshare(unix.CLONE_NEWNS)
-		if err == nil {
-			err = unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, "")
-		}
+		err := enterPrivateMountNamespace()
 		for err == nil && isStaleMount(mountpoint) {
 			err = fusedev.Detach(mountpoint)
 		}

@@ -101,7 +101,7 @@ func (t *moveTracker) followDirectory(ctx context.Context, directory *node) {
 		t.fs.receiveOwner(directory)
 		return
 	}
-	if directory.id == fuse.FUSE_ROOT_ID {
+	if directory == t.fs.root {
 		// After a failure the kernel keeps the old owner until the next access.
 		t.fs.runBlockingCall(func() { _ = readStat(unix.AT_FDCWD, t.mountpoint, new(unix.Statx_t)) })
 		return

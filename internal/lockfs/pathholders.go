@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
@@ -387,7 +386,7 @@ func (fs *fileSystem) lookUpInode(ctx context.Context, relativePath string) (uin
 		}
 		return stat.Ino, err
 	}
-	current, err := fs.referenceNode(fuse.FUSE_ROOT_ID)
+	current, err := fs.referenceNode(fs.root.id)
 	for name := range strings.SplitSeq(relativePath, "/") {
 		if err != nil {
 			break

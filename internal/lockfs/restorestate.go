@@ -41,7 +41,7 @@ func (r *tableRestorer) restoreTables() error {
 	for index := range state.Nodes {
 		r.restoreNode(&state.Nodes[index])
 	}
-	fs.lastID = state.LastID
+	fs.root, fs.lastID = r.nodes[state.Nodes[0].ID], state.LastID
 	for aliasID, id := range state.Aliases {
 		fs.nodesByID[aliasID] = r.nodes[id]
 		r.nodes[id].aliasCount++

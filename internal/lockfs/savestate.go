@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"github.com/lofthouse-pictures/loftlock"
 )
 
@@ -37,7 +35,7 @@ func (f *frozenMount) saveTables() error {
 	fs.mutex.Lock()
 	f.unlockTables = sync.OnceFunc(fs.mutex.Unlock)
 	f.undoSteps = append(f.undoSteps, f.unlockTables)
-	s.addNode(fs.nodesByID[fuse.FUSE_ROOT_ID])
+	s.addNode(fs.root)
 	state.LastID, state.Aliases = fs.lastID, map[uint64]uint64{}
 	for id, target := range fs.nodesByID {
 		if s.addNode(target) != id {

@@ -241,15 +241,23 @@ func (fs *fileSystem) createMount(ctx context.Context, options *Options) (err er
 			fs.advisory.removeUnusedRecord()
 		}
 	}()
-	if fs.kernel, fs.attached, err = attachMount(options, fs.String()); err != nil {
+	fs.lastID++
+	root := &subdirectoryRoot{RawFileSystem: fuse.NewDefaultRawFileSystem(), nodeID: fs.lastID, inode: fs.root.inode}
+	if fs.kernel, fs.attached, err = attachMount(options, fs.String(), root); err != nil {
 		return fmt.Errorf("mount on %q, which needs read and write access to /dev/fuse, and root or fusermount3: %w",
 			fs.mountpoint, err)
+	}
+	if root.initRequest != nil {
+		fs.changeRootID(root.nodeID)
 	}
 	if err := fs.createServer(); err != nil {
 		if fs.attached.staleDevice == 0 {
 			err = errors.Join(err, fusedev.Detach(fs.mountpoint))
 		}
 		return fmt.Errorf("mount on %q: %w", fs.mountpoint, err)
+	}
+	if root.initRequest != nil {
+		fs.handleRequest(root.initRequest, make([]byte, pageBytes))
 	}
 	if fs.handover.listener, err = listenForSuccessors(fs.mountpoint, fs.mountDevice); err != nil {
 		fs.warn(fmt.Sprintf("no other process will be able to take this mount over: %v", err))
@@ -325,8 +333,14 @@ func (fs *fileSystem) createServer() (err error) {
 	if err := errors.Join(err, fs.dropPagesOnSuspension()); err != nil {
 		return err
 	}
+	fs.protocol = newProtocolServer(fs)
+	fs.server, err = fusedev.NewServer(fs.kernel, fs.handleGatedRequest)
+	return err
+}
+
+func newProtocolServer(handler fuse.RawFileSystem) *fuse.ProtocolServer {
 	// Without ExplicitDataCacheControl the kernel checks the attributes before each cached read, and so the lease.
-	fs.protocol = fuse.NewProtocolServer(fs, &fuse.MountOptions{
+	return fuse.NewProtocolServer(handler, &fuse.MountOptions{
 		MaxWrite: fusedev.MaxRequestBytes, MaxBackground: maxBackgroundRequests,
 		EnableAcl: true, EnableLocks: true, EnableSymlinkCaching: true, DisableReadDirPlus: true,
 		ExtraCapabilities:    fuse.CAP_DONT_MASK | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
@@ -334,8 +348,6 @@ func (fs *fileSystem) createServer() (err error) {
 		Logger:               log.New(io.Discard, "", 0), // It reports each optional request that it lacks.
 		PanicHandler:         func(cause any) fuse.Status { panic(cause) },
 	})
-	fs.server, err = fusedev.NewServer(fs.kernel, fs.handleGatedRequest)
-	return err
 }
 
 // resolveOptions checks options and makes its paths canonical.
@@ -379,8 +391,8 @@ func openFileSystem(lifetime context.Context, options *Options) (fs *fileSystem,
 		if fs.source, err = openSource(options.Source, options.AssumeCoherent); err != nil {
 			return fmt.Errorf("source %q: %w", options.Source, err)
 		}
-		root := fs.addNode(fs.source.root) // The first ID is fuse.FUSE_ROOT_ID.
-		root.descriptor, root.referenceCount, root.lookupCount = fs.source.descriptor, 1, 1
+		fs.root = fs.addNode(fs.source.root) // The first ID is fuse.FUSE_ROOT_ID.
+		fs.root.descriptor, fs.root.referenceCount, fs.root.lookupCount = fs.source.descriptor, 1, 1
 		// A file handle has only the ID, so one from an earlier mount must match no node of this one.
 		fs.lastID += rand.Uint64N(aliasFlag / 2)
 		return nil

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
@@ -103,7 +102,7 @@ func (t *moveTracker) listPaths(directory *node, hint entryName) (paths []string
 	fs.mutex.Lock()
 	cached := directory.location.entry
 	names := []entryName{
-		hint, {fs.nodesByID[fuse.FUSE_ROOT_ID], sourcePath}, {directory.parent, directory.name},
+		hint, {fs.root, sourcePath}, {directory.parent, directory.name},
 		{fs.nodesByID[cached.parentID], cached.name},
 	}
 	fs.mutex.Unlock()

@@ -65,7 +65,7 @@ func takeSocket[Socket, Result any](p *predecessor, index descriptorIndex, conve
 
 func (p *predecessor) requestState(settings *mountSettings) error {
 	var message handoverMessage
-	err := p.sendMessage(handoverMessage{Settings: settings, InterimParentPID: p.interimParentPID})
+	err := p.sendMessage(handoverMessage{Settings: settings, FormatLevel: formatLevel, InterimParentPID: p.interimParentPID})
 	if err == nil {
 		message, p.descriptors, err = p.receiveMessage()
 	}

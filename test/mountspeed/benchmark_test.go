@@ -9,10 +9,15 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
 
 var (
@@ -31,18 +36,21 @@ type comparison struct {
 func startBindfs(b *testing.B, source string) (mountpoints []string) {
 	for range benchmarkNodeCount {
 		mountpoint := createPublicDirectory(b)
-		requireNoError(b, exec.Command("bindfs", source, mountpoint).Run())
-		b.Cleanup(func() { requireNoError(b, unix.Unmount(mountpoint, unix.MNT_DETACH)) })
+		command := exec.Command("bindfs", "-f", source, mountpoint)
+		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+		requireNoError(b, localcluster.StartFromPermanentThread(command))
+		b.Cleanup(func() { requireNoError(b, errors.Join(unix.Unmount(mountpoint, unix.MNT_DETACH), command.Wait())) })
+		clustertest.WaitUntil(b, "bindfs is mounted", func() bool {
+			isMounted, _ := mountinfo.Mounted(mountpoint) // After an error the wait times out.
+			return isMounted
+		})
 		mountpoints = append(mountpoints, mountpoint)
 	}
 	return mountpoints
 }
 
-// BenchmarkWorkloads reports the median time of each target, and the mount's requests and lock operations. An iteration
-// visits all targets, so that other load affects them alike. Each run has new files, which are in the source's page cache.
-func BenchmarkWorkloads(b *testing.B) {
-	skipWithoutMountCapability(b)
-	c := comparison{source: createPublicDirectory(b), rootsByTarget: map[string][]string{}}
+func startComparison(b *testing.B) *comparison {
+	c := &comparison{source: createPublicDirectory(b), rootsByTarget: map[string][]string{}}
 	c.mounts = startMounts(b, benchmarkNodeCount, c.source)
 	for target := range strings.SplitSeq(*targetsFlag, ",") {
 		switch target {
@@ -56,18 +64,26 @@ func BenchmarkWorkloads(b *testing.B) {
 			b.Fatalf("-targets has %q: expected bare, bindfs or mount", target)
 		}
 	}
+	return c
+}
+
+// BenchmarkWorkloads reports the median time of each target, and the mount's requests and lock operations. An iteration
+// visits all targets, so that other load affects them alike. Each run has new files, which are in the source's page cache.
+func BenchmarkWorkloads(b *testing.B) {
+	skipWithoutMountCapability(b)
 	for _, row := range workloads {
-		b.Run(row.name, func(b *testing.B) { c.runRow(b, row, false) })
+		b.Run(row.name, func(b *testing.B) { runRow(b, row, false) })
 		if row.hasWarmRow {
-			b.Run(row.name+"-warm", func(b *testing.B) { c.runRow(b, row, true) })
+			b.Run(row.name+"-warm", func(b *testing.B) { runRow(b, row, true) })
 		}
 	}
 }
 
-func (c *comparison) runRow(b *testing.B, row workload, isWarm bool) {
+func runRow(b *testing.B, row workload, isWarm bool) {
 	if _, err := exec.LookPath(row.program); row.program != "" && err != nil {
 		b.Skip(err)
 	}
+	c := startComparison(b)
 	samplesByUnit := map[string][]float64{}
 	for b.Loop() {
 		for target := range c.rootsByTarget {
@@ -83,8 +99,6 @@ func (c *comparison) runRow(b *testing.B, row workload, isWarm bool) {
 			for unit, value := range measurements {
 				samplesByUnit[unit] = append(samplesByUnit[unit], value)
 			}
-			// Dirty pages would otherwise be written during later rows.
-			requireNoError(b, os.RemoveAll(paths[0]))
 		}
 	}
 	for unit, samples := range samplesByUnit {
@@ -98,7 +112,7 @@ func (c *comparison) runRow(b *testing.B, row workload, isWarm bool) {
 func (c *comparison) prepareRun(b *testing.B, row workload, target string, isWarm bool) (paths []string) {
 	name := rand.Text()
 	directory := filepath.Join(c.source, name)
-	requireNoError(b, errors.Join(os.Mkdir(directory, 0o777), os.Chmod(directory, 0o777)))
+	requireNoError(b, errors.Join(os.Mkdir(directory, 0o755), os.Chmod(directory, 0o777)))
 	if row.populate != nil {
 		requireNoError(b, row.populate(directory))
 	}

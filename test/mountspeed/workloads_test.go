@@ -150,7 +150,8 @@ func populateRepository(directory string) error {
 func readFile(path string, index, fileBytes int, buffer []byte) error {
 	return withFile(path, unix.O_RDONLY, func(descriptor int) error {
 		err := unix.Fstat(descriptor, new(unix.Stat_t))
-		for remaining, length := fileBytes, 0; remaining > 0 && err == nil; remaining -= length {
+		var length int
+		for remaining := fileBytes; remaining > 0 && err == nil; remaining -= length {
 			if length, err = unix.Read(descriptor, buffer); err == nil && (length == 0 || buffer[length-1] != byte(index)) {
 				return fmt.Errorf("%s has wrong data %d bytes before its end", path, remaining)
 			}

@@ -25,6 +25,7 @@ _MOUNT_PATTERN = rb"(?m)^\d+ \d+ (\d+):(\d+) ([^ ]+) ([^ ]+) .*? - ([^ ]+) ([^ ]
 _SUBVOLUME_INODE = 256  # of the root of each btrfs subvolume
 _FLOCK_ATTRIBUTE = "system.loftlock.flock"
 _SOURCE_ATTRIBUTE = "system.loftlock.source"
+_LOFTLOCK_MOUNT_ROOT = b"/.loftlock-root"  # as which a mount with --allow-other serves its source
 _BOOT_ID_FILE = "/proc/sys/kernel/random/boot_id"
 
 
@@ -183,9 +184,16 @@ def list_blocking_mountpoints(second: int) -> frozenset[bytes]:
 @functools.lru_cache(maxsize=1)
 def _parse_mount_table(text: bytes) -> tuple[_Mount, ...]:
     return tuple(
-        _Mount(os.makedev(int(major), int(minor)), *map(_unescape_field, fields))
+        _normalize_root(_Mount(os.makedev(int(major), int(minor)), *map(_unescape_field, fields)))
         for major, minor, *fields in re.findall(_MOUNT_PATTERN, text)
     )
+
+
+def _normalize_root(mount: _Mount) -> _Mount:
+    """Make the root of a Loftlock mount start at its source."""
+    if mount.type == b"fuse.loftlock" and _contains_path(_LOFTLOCK_MOUNT_ROOT, mount.root):
+        return mount._replace(root=mount.root[len(_LOFTLOCK_MOUNT_ROOT) :] or b"/")
+    return mount
 
 
 def _unescape_field(field: bytes) -> bytes:

@@ -17,7 +17,7 @@ from unittest import mock
 import loftlock
 from loftlock import FileLock, Lock, Mode, Timeout
 from loftlock._path import resolve_path
-from loftlock._volume import list_blocking_mountpoints, read_boot_id
+from loftlock._volume import _parse_mount_table, list_blocking_mountpoints, read_boot_id
 
 from .cluster import get_binary, is_stopped
 from .support import TIMEOUT, ClusterTestCase, wait_until
@@ -29,6 +29,18 @@ PACKAGE_DIRECTORY = str(Path(loftlock.__file__).resolve().parent.parent)
 def is_any_path_being_resolved():
     stacks = map(traceback.extract_stack, sys._current_frames().values())
     return any(frame.name == "resolve_path" for stack in stacks for frame in stack)
+
+
+class MountTableTest(unittest.TestCase):
+    def test_root_of_loftlock_mount_starts_at_source(self):
+        for file_system, root, expected in (
+            (b"fuse.loftlock", b"/.loftlock-root", b"/"),
+            (b"fuse.loftlock", b"/.loftlock-root/shot", b"/shot"),
+            (b"fuse.loftlock", b"/.loftlock-rooted", b"/.loftlock-rooted"),
+            (b"ext4", b"/.loftlock-root", b"/.loftlock-root"),
+        ):
+            table = b"40 30 0:50 %s /shows rw - %s /san/shows rw\n" % (root, file_system)
+            self.assertEqual(_parse_mount_table(table)[0].root, expected)
 
 
 class PathTest(ClusterTestCase):

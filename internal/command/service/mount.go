@@ -70,6 +70,10 @@ func (m Mount) Start(ctx context.Context, flags *pflag.FlagSet) error {
 		return err
 	}
 	if m.isServed(ctx) {
+		// `mount -a` does not recognize a mount with --allow-other, whose root in the mount table is a subdirectory.
+		if m.isListed(ctx, "--fstab", "--source", m.Source) && m.isListed(ctx, "--source", m.Source) {
+			return nil
+		}
 		return fmt.Errorf("%q is already mounted", m.Mountpoint)
 	}
 	if m.isListed(ctx, "--fstab") && !m.isListed(ctx, "--fstab", "--options=_netdev") {

@@ -67,7 +67,8 @@ type MountOptions struct {
 	AllowOther      bool
 }
 
-func openDevice() (Device, error) {
+// Open returns a device without a connection.
+func Open() (Device, error) {
 	descriptor, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return 0, fmt.Errorf("open %s: %w", devicePath, err)
@@ -77,17 +78,11 @@ func openDevice() (Device, error) {
 
 // Mount creates a connection on mountpoint. Without the privilege to mount, it runs fusermount3.
 func Mount(mountpoint string, options MountOptions) (Device, error) {
-	device, err := openDevice()
+	device, err := Open()
 	if err != nil {
 		return 0, err
 	}
-	common := fmt.Sprintf("default_permissions,max_read=%d", MaxRequestBytes)
-	if options.AllowOther {
-		common += ",allow_other"
-	}
-	data := fmt.Sprintf("%s,fd=%d,rootmode=40000,user_id=%d,group_id=%d", common, device, os.Geteuid(), os.Getegid())
-	err = unix.Mount(options.Source, mountpoint, "fuse."+options.Subtype, unix.MS_NOSUID|unix.MS_NODEV, data)
-	if err == nil {
+	if err = device.Attach(mountpoint, options); err == nil {
 		return device, nil
 	}
 	_ = unix.Close(int(device)) // It was never used.
@@ -95,7 +90,22 @@ func Mount(mountpoint string, options MountOptions) (Device, error) {
 		return 0, err
 	}
 	source := strings.NewReplacer(`\`, `\\`, `,`, `\,`).Replace(options.Source)
-	return mountWithHelper(mountpoint, fmt.Sprintf("%s,fsname=%s,subtype=%s", common, source, options.Subtype))
+	return mountWithHelper(mountpoint, fmt.Sprintf("%s,fsname=%s,subtype=%s", options.formatCommon(), source, options.Subtype))
+}
+
+// Attach creates a connection for the result of Open on mountpoint. It needs the privilege to mount.
+func (d Device) Attach(mountpoint string, options MountOptions) error {
+	data := fmt.Sprintf("%s,fd=%d,rootmode=40000,user_id=%d,group_id=%d", options.formatCommon(), d, os.Geteuid(), os.Getegid())
+	return unix.Mount(options.Source, mountpoint, "fuse."+options.Subtype, unix.MS_NOSUID|unix.MS_NODEV, data)
+}
+
+// formatCommon returns the options that mount(2) and fusermount3 share.
+func (o MountOptions) formatCommon() string {
+	common := fmt.Sprintf("default_permissions,max_read=%d", MaxRequestBytes)
+	if o.AllowOther {
+		common += ",allow_other"
+	}
+	return common
 }
 
 // mountWithHelper runs fusermount3, which returns the device over a socket.
@@ -167,7 +177,7 @@ func wasTerminated(err error) bool {
 // Clone returns another descriptor of the connection, which lasts until both are closed. Closing one fails the
 // unanswered requests that were read from it.
 func (d Device) Clone() (Device, error) {
-	clone, err := openDevice()
+	clone, err := Open()
 	if err != nil {
 		return 0, err
 	}

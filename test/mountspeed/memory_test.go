@@ -1,0 +1,40 @@
+package mountspeed
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+)
+
+var fileCountFlag = flag.Int("file-count", 50000, "the number of files that BenchmarkMemory reads")
+
+// readMemoryBytes returns a field of the process's status that is in KiB.
+func readMemoryBytes(t testing.TB, processID int, field string) int {
+	t.Helper()
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
+	requireNoError(t, err)
+	var kibibytes int
+	_, text, _ := strings.Cut(string(status), field+":")
+	_, err = fmt.Sscan(text, &kibibytes)
+	requireNoError(t, err)
+	return kibibytes << 10
+}
+
+// BenchmarkMemory reads each of -file-count files twice, and reports the mount's peak memory.
+func BenchmarkMemory(b *testing.B) {
+	skipWithoutMountCapability(b)
+	source := createPublicDirectory(b)
+	requireNoError(b, populateFiles(*fileCountFlag, 100, 1)(source))
+	for b.Loop() {
+		mounts := startMounts(b, 1, source)
+		idleBytes := readMemoryBytes(b, mounts.processIDs[0], "VmHWM")
+		requireNoError(b, readFiles(2**fileCountFlag, *fileCountFlag, 1)(mounts.mountpoints))
+		peakBytes := readMemoryBytes(b, mounts.processIDs[0], "VmHWM")
+		b.ReportMetric(float64(peakBytes>>20), "peak-MiB")
+		b.ReportMetric(float64((peakBytes-idleBytes) / *fileCountFlag), "bytes/file")
+		b.ReportMetric(float64(mounts.countLockOperations(b))/float64(*fileCountFlag), "lock-ops/file")
+	}
+	b.ReportMetric(0, "ns/op")
+}
