@@ -1,6 +1,7 @@
 package lockfs
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -142,7 +143,18 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 // errOldPermissions says that a reply is complete, but that the kernel may not apply its mode and owner.
 var errOldPermissions = errors.New("the kernel may have old permissions")
 
+// fillAttributeReply returns only while the kernel has no outdated negative entry in target.
 func (fs *fileSystem) fillAttributeReply(from caller, target *node, in *fuse.GetAttrIn, out *fuse.AttrOut) error {
+	for {
+		err := fs.readAttributeReply(from, target, in, out)
+		hasWaited, waitErr := fs.missing.waitForFlush(from, target)
+		if !hasWaited || waitErr != nil {
+			return cmp.Or(waitErr, err)
+		}
+	}
+}
+
+func (fs *fileSystem) readAttributeReply(from caller, target *node, in *fuse.GetAttrIn, out *fuse.AttrOut) error {
 	return fs.withSizeLocks(from, target, func() error {
 		timeout, err := fs.reportAttributes(target, true, &out.Attr)
 		out.Nlink = fs.hidden.countVisibleLinks(target, out.Nlink)

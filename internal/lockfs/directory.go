@@ -137,9 +137,23 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 		if fs.mustReopenDirectory(&in.InHeader, target) {
 			return unix.ESTALE
 		}
-		descriptor, err := unix.Open(target.getPath(), unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+		out.OpenFlags = fs.selectListingFlags(&in.InHeader, target)
+		opened := &handle{
+			node: target, descriptor: noDescriptor, threadID: in.Pid, cachesListing: out.OpenFlags&fuse.FOPEN_CACHE_DIR != 0,
+		}
+		const flags = unix.O_RDONLY | unix.O_DIRECTORY | unix.O_CLOEXEC
+		var err error
+		switch {
+		case out.OpenFlags&fuse.FOPEN_KEEP_CACHE == 0 || fs.owner.Uid != 0: // A later chmod could refuse that user's open.
+			opened.descriptor, err = unix.Open(target.getPath(), flags, 0)
+		case fs.source.isNFS: // The client caches the server's answer for each user.
+			err = unix.Faccessat(unix.AT_FDCWD, target.getPath(), unix.R_OK, unix.AT_EACCESS)
+			fallthrough
+		default:
+			opened.deferred = &deferredOpen{flags: flags}
+		}
 		if err == nil {
-			out.Fh = fs.addHandle(&handle{node: target, descriptor: descriptor, threadID: in.Pid})
+			out.Fh = fs.addHandle(opened)
 		}
 		return err
 	})
@@ -155,34 +169,51 @@ var direntBuffers = sync.Pool{New: func() any { return new(direntBuffer) }}
 
 // ReadDir implements fuse.RawFileSystem. The kernel serializes the calls for one handle.
 func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	directory := fs.getHandle(in.Fh)
+	opened := fs.getHandle(in.Fh)
+	fs.removeListingReceiver(opened.node, in.Pid)
 	return toStatus(fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
-		if _, err := unix.Seek(directory.descriptor, int64(in.Offset), io.SeekStart); err != nil {
-			var stat unix.Statx_t
-			if readStat(directory.descriptor, "", &stat) == nil && stat.Nlink == 0 {
-				return unix.ENOENT // ext4 rejects the offsets of a directory once it is removed.
-			}
-			return err
+		entryCount, err := fs.readEntries(opened, in, out)
+		if entryCount > 0 && opened.cachesListing {
+			fs.addListingReceiver(opened.node, in.Pid)
 		}
-		buffer, _ := direntBuffers.Get().(*direntBuffer)
-		defer direntBuffers.Put(buffer)
-		// A signal or hidden names shorten a result. An empty reply ends a listing, and overlayfs reads only one.
-		for {
-			length, err := unix.Getdents(directory.descriptor, buffer[:min(in.Size, maxDirentBytes)])
-			if length <= 0 {
-				return err
-			}
-			for offset := 0; offset < length; {
-				var next fuse.DirEntry
-				offset += next.Parse(buffer[offset:])
-				if fs.source.isHiddenName(next.Name) { // The mount that has hidden it may have ended.
-					fs.hidden.scheduleDeletion(in.Caller, entryName{directory.node, next.Name})
-				} else if !out.AddDirEntry(next) {
-					return nil
-				}
+		return err
+	}, claimMeta(opened.node, loftlock.PR)))
+}
+
+// readEntries needs the meta lock of the directory.
+func (fs *fileSystem) readEntries(opened *handle, in *fuse.ReadIn, out *fuse.DirEntryList) (entryCount int, err error) {
+	descriptor, err := opened.getDescriptor()
+	if err != nil {
+		return 0, err
+	}
+	if _, err := unix.Seek(descriptor, int64(in.Offset), io.SeekStart); err != nil {
+		var stat unix.Statx_t
+		if readStat(descriptor, "", &stat) == nil && stat.Nlink == 0 {
+			return 0, unix.ENOENT // ext4 rejects the offsets of a directory once it is removed.
+		}
+		return 0, err
+	}
+	buffer, _ := direntBuffers.Get().(*direntBuffer)
+	defer direntBuffers.Put(buffer)
+	// A signal or hidden names shorten a result. An empty reply ends a listing, and overlayfs reads only one.
+	for {
+		length, err := unix.Getdents(descriptor, buffer[:min(in.Size, maxDirentBytes)])
+		if length <= 0 {
+			return entryCount, err
+		}
+		for offset := 0; offset < length; {
+			var next fuse.DirEntry
+			offset += next.Parse(buffer[offset:])
+			switch {
+			case fs.source.isHiddenName(next.Name): // The mount that has hidden it may have ended.
+				fs.hidden.scheduleDeletion(in.Caller, entryName{opened.node, next.Name})
+			case out.AddDirEntry(next):
+				entryCount++
+			default:
+				return entryCount, nil
 			}
 		}
-	}, claimMeta(directory.node, loftlock.PR)))
+	}
 }
 
 // FsyncDir implements fuse.RawFileSystem.

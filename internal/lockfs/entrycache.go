@@ -43,18 +43,29 @@ type entryCache struct {
 
 // cachedNames records the directory entries of one node that the kernel may have cached.
 type cachedNames struct {
-	// entries lead to the node, and expire by deadline unless there are replies.
-	entries  []cachedEntry
-	deadline time.Time
-	// replies are the cacheable replies that may not have been processed.
-	replies []entryReply
+	// entries lead to the node.
+	entries []cachedEntry
+	entryExpiry
 	// cancelWait, if set, ends invalidateEntries.
 	cancelWait context.CancelFunc
 	// restartDeadline is the boot time until which a restarted call may be on its way to this directory.
 	restartDeadline atomic.Int64
 	// lastChange is the last change of a cached entry in or of the node.
 	lastChange atomic.Pointer[ownChange]
+	// changeDeadline is the boot time until which this node counts as changing the directory.
+	changeDeadline time.Duration
+	// flushEnded is set while the kernel may have outdated negative entries in the directory.
+	flushEnded atomic.Pointer[chan struct{}]
 }
+
+// entryExpiry says when a set of entries has expired: at deadline, unless there are replies.
+type entryExpiry struct {
+	deadline time.Time
+	// replies are the cacheable replies that may not have been processed.
+	replies []entryReply
+}
+
+func (e *entryExpiry) hasExpired() bool { return len(e.replies) == 0 && !time.Now().Before(e.deadline) }
 
 // cachedEntry is a name in the directory with the node ID parentID.
 type cachedEntry struct {
@@ -71,13 +82,13 @@ func (c *cachedNames) forgetEntries() {
 }
 
 func (c *cachedNames) hasEntries() bool {
-	return len(c.entries) > 0 && (len(c.replies) > 0 || time.Now().Before(c.deadline))
+	return len(c.entries) > 0 && !c.hasExpired()
 }
 
 // extendDeadline covers an entry whose timeout starts now.
-func (c *cachedNames) extendDeadline(timeout time.Duration) {
-	if deadline := time.Now().Add(timeout + mountlink.CacheTimeoutMargin); deadline.After(c.deadline) {
-		c.deadline = deadline
+func (e *entryExpiry) extendDeadline(timeout time.Duration) {
+	if deadline := time.Now().Add(timeout + mountlink.CacheTimeoutMargin); deadline.After(e.deadline) {
+		e.deadline = deadline
 	}
 }
 
@@ -143,7 +154,7 @@ func (c *entryCache) cacheEntry(from caller, name entryName, child *node) time.D
 		names.entries = append(names.entries, added)
 	}
 	names.extendDeadline(maxTimeout)
-	c.addPendingEntry(from, name.parent, child, maxTimeout)
+	c.addPendingEntry(from, name.parent, child, &names.entryExpiry, maxTimeout)
 	return timeout
 }
 
@@ -203,10 +214,15 @@ func (c *entryCache) invalidateEntries(target *node) {
 			})
 		}()
 	}
+	c.waitForExpiry(ctx, &target.names.entryExpiry, replies)
+}
+
+// waitForExpiry returns once the entries of expiry, which has had replies, have expired, or ctx has ended.
+func (c *entryCache) waitForExpiry(ctx context.Context, expiry *entryExpiry, replies []entryReply) {
 	if c.waitForReceivers(ctx, replies) {
-		fs.mutex.Lock()
-		remainingTime := time.Until(target.names.deadline)
-		fs.mutex.Unlock()
+		c.fs.mutex.Lock()
+		remainingTime := time.Until(expiry.deadline)
+		c.fs.mutex.Unlock()
 		_ = sleepContext(ctx, remainingTime) // Either end means that the entries are invalid.
 	}
 }

@@ -26,7 +26,9 @@ type entryReply struct {
 // pendingEntry is an entry whose timeout may not have started.
 type pendingEntry struct {
 	request fusedev.Summary
+	// child is the directory if the entry is negative.
 	child   *node
+	expiry  *entryExpiry
 	timeout time.Duration
 	// timer starts watchReceiver, which the thread's next lookup usually makes unnecessary.
 	timer *time.Timer
@@ -44,13 +46,13 @@ func (p *pendingEntry) isProcessed() bool {
 }
 
 // addPendingEntry precedes the reply that lets from cache child in parent for timeout. It needs the mutex.
-func (c *entryCache) addPendingEntry(from caller, parent, child *node, timeout time.Duration) {
+func (c *entryCache) addPendingEntry(from caller, parent, child *node, expiry *entryExpiry, timeout time.Duration) {
 	pending := &pendingEntry{
 		request: fusedev.Summary{Opcode: fusedev.OpcodeLookup, NodeID: parent.id, ThreadID: from.threadID},
-		child:   child, timeout: timeout, processed: make(chan struct{}),
+		child:   child, expiry: expiry, timeout: timeout, processed: make(chan struct{}),
 	}
 	pending.timer = time.AfterFunc(mountlink.CacheTimeoutMargin, func() { c.watchReceiver(pending) })
-	child.names.replies = append(child.names.replies, entryReply{from.threadID, pending})
+	expiry.replies = append(expiry.replies, entryReply{from.threadID, pending})
 	if c.pendingEntries == nil {
 		c.pendingEntries = map[uint32]*pendingEntry{}
 	}
@@ -78,9 +80,9 @@ func (c *entryCache) startTimeout(pending *pendingEntry) {
 	if c.pendingEntries[pending.request.ThreadID] == pending {
 		delete(c.pendingEntries, pending.request.ThreadID)
 	}
-	names := &pending.child.names
-	names.replies = slices.DeleteFunc(names.replies, func(reply entryReply) bool { return reply.pending == pending })
-	names.extendDeadline(pending.timeout)
+	expiry := pending.expiry
+	expiry.replies = slices.DeleteFunc(expiry.replies, func(reply entryReply) bool { return reply.pending == pending })
+	expiry.extendDeadline(pending.timeout)
 }
 
 // watchReceiver calls startTimeout once the thread has processed its reply.

@@ -42,6 +42,7 @@ type fileSystem struct {
 	gate       gate
 	handover   handoverListener
 	localLocks localLocks
+	missing    missingNameCache
 	// lostLocks has the records that earlier mounts have left.
 	lostLocks atomic.Pointer[[]lostLocks]
 	// refusedHolders has the process IDs that hasLostLock has reported.
@@ -134,7 +135,9 @@ func (fs *fileSystem) handleRequest(request fusedev.Request, buffer []byte) (rep
 // finishRequest precedes the reply to request, which has errno. It returns an error that replaces the reply, or nil.
 func (fs *fileSystem) finishRequest(request fusedev.Request, errno unix.Errno) error {
 	isChangeOfAlias := request.GetNodeID()&aliasFlag != 0 && request.IsChange()
-	if errno != unix.ESTALE && !isChangeOfAlias {
+	// A creation can fail after the source has added the name.
+	isFailedCreation := errno != 0 && request.GetOpcode() == fusedev.OpcodeCreate
+	if errno != unix.ESTALE && !isChangeOfAlias && !isFailedCreation {
 		return nil
 	}
 	fs.mutex.Lock()
@@ -142,6 +145,9 @@ func (fs *fileSystem) finishRequest(request fusedev.Request, errno unix.Errno) e
 	fs.mutex.Unlock()
 	if target == nil {
 		return nil
+	}
+	if (isChangeOfAlias || isFailedCreation) && target.isDirectory() {
+		fs.discardDirectoryCaches(target)
 	}
 	if isChangeOfAlias {
 		fs.invalidateInode(target, attributesOnly, 0)

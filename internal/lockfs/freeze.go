@@ -121,7 +121,15 @@ func (fs *fileSystem) listRecentReplies() (replies []entryReply) {
 	replies = fs.calls.listReceivers(func(last lookupResult) bool { return last.child != nil })
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	for _, record := range fs.missing.byDirectory {
+		replies = append(replies, record.replies...)
+	}
 	for _, target := range fs.nodesByID {
+		if target.listing != nil {
+			for threadID := range target.listing.receivers {
+				replies = append(replies, entryReply{threadID: threadID})
+			}
+		}
 		if target.names.hasEntries() {
 			replies = append(replies, target.names.replies...)
 		}

@@ -22,11 +22,15 @@ const (
 // handle is an open file or directory. It has a reference to its node, and a
 // file's handle pins an open lock.
 type handle struct {
-	node        *node
-	descriptor  int
-	accessMode  uint32
-	isExecution bool
-	pin         openPin
+	node *node
+	// descriptor must be read with getDescriptor, unless the handle is writable. Then deferred is nil.
+	descriptor int
+	deferred   *deferredOpen
+	// cachesListing says that the kernel adds the replies of a directory's handle to its listing.
+	cachesListing bool
+	accessMode    uint32
+	isExecution   bool
+	pin           openPin
 	// threadID has opened the file.
 	threadID uint32
 	// copiedTime is set if descriptor is a copy of a program, which had that modification time.
@@ -152,10 +156,12 @@ func (fs *fileSystem) releaseHandle(id uint64) {
 	if opened.isWritable() {
 		opened.node.writableCount--
 	}
-	opened.node.handleCount--
+	if opened.node.handleCount--; opened.node.handleCount == 0 {
+		opened.node.closeListing()
+	}
 	fs.closeData(opened)
 	fs.mutex.Unlock()
-	closeDescriptor(opened.descriptor)
+	opened.close()
 	fs.uses.unpin(opened.pin)
 	fs.dropReference(opened.node)
 }
@@ -170,8 +176,12 @@ func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	if err != nil {
 		return toStatus(err)
 	}
-	if in.FsyncFlags&syncDataOnly != 0 {
-		return toStatus(unix.Fdatasync(opened.descriptor))
+	descriptor, err := opened.getDescriptor()
+	if err != nil {
+		return toStatus(err)
 	}
-	return toStatus(unix.Fsync(opened.descriptor))
+	if in.FsyncFlags&syncDataOnly != 0 {
+		return toStatus(unix.Fdatasync(descriptor))
+	}
+	return toStatus(unix.Fsync(descriptor))
 }

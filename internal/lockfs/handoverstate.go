@@ -22,7 +22,7 @@ const handoverVersion = 1
 const savedSlotCount = nameSlot + 1
 
 // formatLevel rises instead if only an older successor would be wrong, so that this release can still replace an older one.
-const formatLevel = 1
+const formatLevel = 2
 
 // descriptorIndex selects one of the descriptors that come with a mountState, or is noDescriptor.
 type descriptorIndex int
@@ -80,14 +80,17 @@ type savedNode struct {
 	// Watcher is the user of the directory's watch, if it has one.
 	Watcher *savedCredentials
 
-	Modes             [savedSlotCount]loftlock.Mode
-	ConflictDeadlines [savedSlotCount]time.Duration
-	HasAttributes     [writeSlot + 1]bool
-	HasPages          bool
-	HoleBytes         int64
-	RecentReads       [][2]int64
-	Entries           []savedName
-	EntryTimeout      time.Duration
+	Modes              [savedSlotCount]loftlock.Mode
+	ConflictDeadlines  [savedSlotCount]time.Duration
+	HasAttributes      [writeSlot + 1]bool
+	HasPages           bool
+	HoleBytes          int64
+	RecentReads        [][2]int64
+	Entries            []savedName
+	EntryTimeout       time.Duration
+	MissingNames       []string
+	MissingNameTimeout time.Duration
+	HasListing         bool
 
 	Size      savedSize
 	LastWrite *savedWrite
@@ -133,6 +136,10 @@ type savedHandle struct {
 	IsExecution          bool
 	CopiedTime           *unix.StatxTimestamp
 	WritebackStatus      fuse.Status
+	CachesListing        bool
+	// OpenFlags and OpenUser are those of a deferred open, if Descriptor is noDescriptor.
+	OpenFlags int
+	OpenUser  savedCredentials
 }
 
 type savedAdvisoryLock struct {

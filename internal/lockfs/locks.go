@@ -247,10 +247,12 @@ func (fs *fileSystem) handleRevocation(entry *lockcache.Entry, reason lockcache.
 	switch key.slot {
 	case nameSlot:
 		fs.entries.invalidateEntries(key.node)
-	case writeSlot:
-		fs.releaseData(key.node)
-		fallthrough
-	case metaSlot:
+	case writeSlot, metaSlot:
+		if key.slot == writeSlot {
+			fs.releaseData(key.node)
+		} else if key.node.isDirectory() {
+			fs.discardDirectoryCaches(key.node)
+		}
 		key.node.names.lastChange.Load().prepareRelease()
 		fs.invalidateAttributes(key)
 	}

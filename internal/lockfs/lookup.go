@@ -29,9 +29,11 @@ type lookup struct {
 	header *fuse.InHeader
 	// kind is read only if needsAlias depends on it.
 	kind callType
+	// isMissing says that the source lacks the name.
+	isMissing bool
 }
 
-// Lookup implements fuse.RawFileSystem. A missing name is not cached.
+// Lookup implements fuse.RawFileSystem.
 func (fs *fileSystem) Lookup(
 	cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut,
 ) fuse.Status {
@@ -41,7 +43,7 @@ func (fs *fileSystem) Lookup(
 	}
 	return fs.withDirectory(header.NodeId, func(parent *node) error {
 		call := fs.calls.getCall(header.Pid)
-		l := lookup{entryName{parent, name}, call.getState(), fs, newCaller(cancel, header), call, header, callUnknown}
+		l := lookup{entryName{parent, name}, call.getState(), fs, newCaller(cancel, header), call, header, callUnknown, false}
 		if l.restart.isFirstName(l.entryName) {
 			call.takePreparation() // The thread has locked the directory again.
 		}
@@ -58,8 +60,11 @@ func (fs *fileSystem) Lookup(
 			// The name must still be missing when the CREATE arrives. If this lookup is a revalidation, the thread may
 			// first wait for requests that the pin blocks, so the timeout is short.
 			call.retainPins(pins, mountlink.CacheTimeoutMargin)
-		} else {
-			pins.unpinAll()
+			return err
+		}
+		defer pins.unpinAll()
+		if l.isMissing && header.NodeId == parent.id && fs.missing.cacheName(l.from, l.entryName, out) {
+			return nil
 		}
 		return err
 	})
@@ -81,6 +86,7 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 	}
 	var stat unix.Statx_t
 	if result.child, err = fs.findChild(l.parent, l.name, &stat); err != nil {
+		l.isMissing = errors.Is(err, unix.ENOENT)
 		return err
 	}
 	child := result.child
@@ -203,7 +209,7 @@ func (fs *fileSystem) reportEntry(name entryName, child *node, isLocked bool, ou
 
 // limitAttributeTimeout returns zero instead of timeout if the kernel must not cache the attributes for nodeID.
 func (n *node) limitAttributeTimeout(nodeID uint64, timeout time.Duration) time.Duration {
-	if nodeID != n.id || n.names.isRestarting() || n.names.lastChange.Load().blocksWalks(n) {
+	if nodeID != n.id || n.names.isRestarting() || n.names.flushEnded.Load() != nil || n.names.lastChange.Load().blocksWalks(n) {
 		return 0
 	}
 	return timeout

@@ -80,6 +80,7 @@ type node struct {
 	locks       [slotCount]atomic.Pointer[lockcache.Entry]
 	cache       kernelCache
 	names       cachedNames
+	listing     *cachedListing
 	location    location
 	size        kernelSize
 	source      sourceCache
@@ -389,7 +390,7 @@ func (fs *fileSystem) closeIdleDescriptors(start, end time.Time) {
 	}
 }
 
-// expireDescriptors applies descriptorTimeout until the mount stops.
+// expireDescriptors applies descriptorTimeout, and the timeout of missing names, until the mount stops.
 func (fs *fileSystem) expireDescriptors() {
 	ticker := time.NewTicker(descriptorTimeout / 2)
 	defer ticker.Stop()
@@ -402,5 +403,6 @@ func (fs *fileSystem) expireDescriptors() {
 		end := time.Now().Add(-descriptorTimeout)
 		fs.closeIdleDescriptors(start, end)
 		start = end
+		fs.missing.deleteExpiredRecords()
 	}
 }

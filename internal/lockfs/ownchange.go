@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
@@ -115,6 +116,9 @@ func (fs *fileSystem) delayEntryReply(from caller, target *node, out *fuse.Entry
 // attributes invalid, and would then cache those of an earlier reply that is still in transit.
 func (fs *fileSystem) discardOvertakenAttributes(target *node) {
 	if target.isDirectory() { // A series of changes would also discard each reply of synchronizePermissions.
+		fs.mutex.Lock()
+		target.names.changeDeadline = boottime.Now() + conflictTimeout
+		fs.mutex.Unlock()
 		target.size.mutex.Lock()
 		defer target.size.mutex.Unlock()
 		defer fs.refreshSharedDirectory(target)

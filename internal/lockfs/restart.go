@@ -271,13 +271,29 @@ const legacyOpen, legacyCreat, i386Open, i386Creat, i386Openat = 2, 85, 5, 8, 29
 // i386Renames are the calls of 32-bit programs. No 64-bit call with one of these numbers has a path, except a rename.
 var i386Renames = []int{38, 302, 353}
 
+// legacyCreations are mkdir, link, symlink and mknod on x86-64.
+var legacyCreations = []int{83, 86, 88, 133}
+
+// mayCreateName is false if the thread, which waits for a reply, is known to be in a call that adds no name to a directory.
+func mayCreateName(threadID uint32) bool {
+	number, arguments, isKnown := readCallArguments(threadID)
+	kind := classifyCall(threadID, number, arguments)
+	return !isKnown || !slices.Contains([]callType{callOther, callChdir, callOpen}, kind) ||
+		slices.Contains([]int{unix.SYS_MKDIRAT, unix.SYS_LINKAT, unix.SYS_SYMLINKAT, unix.SYS_MKNODAT, unix.SYS_BIND}, number) ||
+		runtime.GOARCH == "amd64" && slices.Contains(legacyCreations, number)
+}
+
 // readCallType examines a thread that waits for a reply.
 func readCallType(threadID uint32) callType {
-	const openFlagsIndex, legacyOpenFlagsIndex, renameFlagsIndex = 2, 1, 4
 	number, arguments, isKnown := readCallArguments(threadID)
 	if !isKnown {
 		return callUnknown
 	}
+	return classifyCall(threadID, number, arguments)
+}
+
+func classifyCall(threadID uint32, number int, arguments [6]uint64) callType {
+	const openFlagsIndex, legacyOpenFlagsIndex, renameFlagsIndex = 2, 1, 4
 	hasFlag := func(index int, flag uint64) bool { return arguments[index]&flag != 0 }
 	getOpenType := func(flags uint64) callType {
 		if flags&unix.O_CREAT != 0 {

@@ -105,6 +105,12 @@ func (r *tableRestorer) restoreNode(saved *savedNode) {
 		target.names.entries = append(target.names.entries, cachedEntry{entry.ParentID, entry.Name})
 		target.names.deadline = time.Now().Add(saved.EntryTimeout)
 	}
+	if len(saved.MissingNames) > 0 {
+		r.fs.missing.addNames(target, saved.MissingNames...).extendDeadline(saved.MissingNameTimeout)
+	}
+	if saved.HasListing {
+		target.getListing()
+	}
 	if write := saved.LastWrite; write != nil {
 		target.lastWrite = &writeRequest{
 			threadCall: write.Call.restore(), accountedBytes: write.AccountedBytes, mayContinue: true,
@@ -174,7 +180,10 @@ func (r *tableRestorer) restoreHandle(saved savedHandle) error {
 	fs, target := r.fs, r.nodes[saved.NodeID]
 	opened := &handle{
 		node: target, descriptor: r.getDescriptor(saved.Descriptor), accessMode: saved.AccessMode, threadID: saved.ThreadID,
-		isExecution: saved.IsExecution, copiedTime: saved.CopiedTime, writebackStatus: saved.WritebackStatus,
+		isExecution: saved.IsExecution, copiedTime: saved.CopiedTime, writebackStatus: saved.WritebackStatus, cachesListing: saved.CachesListing,
+	}
+	if opened.descriptor == noDescriptor {
+		opened.deferred = &deferredOpen{flags: saved.OpenFlags, user: saved.OpenUser.restore()}
 	}
 	fs.insertHandle(saved.ID, opened)
 	if target.isDirectory() {

@@ -43,10 +43,7 @@ func (f *frozenMount) saveTables() error {
 		}
 	}
 	for id, opened := range fs.handles {
-		state.Handles = append(state.Handles, savedHandle{
-			id, opened.node.id, f.addDescriptor(opened.descriptor), opened.accessMode, opened.threadID, opened.isExecution, opened.copiedTime,
-			opened.writebackStatus,
-		})
+		state.Handles = append(state.Handles, s.saveHandle(id, opened))
 	}
 	state.RetainedInodes = map[descriptorIndex]loftlock.Resource{}
 	for descriptor, target := range fs.retainedInodes {
@@ -64,7 +61,7 @@ func (f *frozenMount) saveTables() error {
 	}
 	for index := 0; index < len(s.nodes); index++ { //nolint:intrange // saveNode appends to s.nodes.
 		target := s.nodes[index]
-		if target.location.isSettling || !target.size.mutex.TryLock() {
+		if target.location.isSettling || target.names.flushEnded.Load() != nil || !target.size.mutex.TryLock() {
 			return errors.New("the kernel's tree or a size is being updated")
 		}
 		state.Nodes = append(state.Nodes, s.saveNode(target))
@@ -94,6 +91,18 @@ func (c threadCall) save() savedThreadCall {
 	return savedThreadCall{c.request, time.Since(c.startTime), c.counter, c.count}
 }
 
+func (s *tableSaver) saveHandle(id uint64, opened *handle) savedHandle {
+	saved := savedHandle{
+		ID: id, NodeID: opened.node.id, Descriptor: s.addDescriptor(opened.descriptor), AccessMode: opened.accessMode,
+		ThreadID: opened.threadID, CopiedTime: opened.copiedTime, WritebackStatus: opened.writebackStatus,
+		IsExecution: opened.isExecution, CachesListing: opened.cachesListing,
+	}
+	if open := opened.deferred; open != nil {
+		saved.OpenFlags, saved.OpenUser = open.flags, open.user.save()
+	}
+	return saved
+}
+
 func (s *tableSaver) saveNode(target *node) savedNode {
 	saved := savedNode{
 		ID: target.id, Descriptor: s.addDescriptor(target.descriptor), Inode: target.inode, FileType: target.fileType,
@@ -121,6 +130,8 @@ func (s *tableSaver) saveNode(target *node) savedNode {
 			saved.Entries = append(saved.Entries, savedName{entry.parentID, entry.name})
 		}
 	}
+	saved.MissingNames, saved.MissingNameTimeout = s.fs.missing.listNames(target)
+	saved.HasListing = target.listing != nil
 	if watch := target.location.watch; watch != nil {
 		saved.Watcher = new(watch.user.save())
 	}
