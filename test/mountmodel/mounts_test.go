@@ -125,9 +125,14 @@ func skipWithoutFUSE(t *testing.T) {
 
 func startMounts(t *testing.T, kind faultKind) *mountSet {
 	t.Helper()
+	return startMountsWithOptions(t, kind, localcluster.Options{})
+}
+
+func startMountsWithOptions(t *testing.T, kind faultKind, options localcluster.Options) *mountSet {
+	t.Helper()
 	skipWithoutFUSE(t)
 	set := &mountSet{t: t, sources: getSources(t), hasGates: hangDurations[kind] != 0 || kind == failSource}
-	options := localcluster.Options{NodeCount: nodeCount, Binary: *binaryFlag, IsOtherVersion: *binaryFlag != ""}
+	options.NodeCount, options.Binary, options.IsOtherVersion = nodeCount, *binaryFlag, *binaryFlag != ""
 	if kind.stopsDaemon() {
 		options.FailureTimeout = 15 * time.Second
 	}

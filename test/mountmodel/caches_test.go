@@ -1,0 +1,240 @@
+package mountmodel
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+)
+
+// A random program conflicts so often that the mounts cache little. These tests fill one cache of node 1, and then outdate it.
+
+// cacheProbe is one kind of result that the kernel caches, in a directory that has the file "old".
+type cacheProbe struct {
+	name string
+	// open returns a function that reports whether the directory shows the effect of change.
+	open   func(t *testing.T, directory string) (isChanged func() (bool, error))
+	change func(directory string) error
+}
+
+var cacheProbes = []cacheProbe{
+	{"missing-name", openNameProbe, createNewFile},
+	{"listing", openListingProbe, createNewFile},
+	{"attributes", openAttributeProbe, func(directory string) error { return unix.Truncate(directory+"/old", 1) }},
+}
+
+// createNewFile restores the modification time of directory, by which the kernel would notice the change.
+func createNewFile(directory string) error {
+	return errors.Join(unix.Mknod(directory+"/new", unix.S_IFREG|0o644, 0), os.Chtimes(directory, time.Time{}, time.Unix(1, 0)))
+}
+
+func openDescriptor(t *testing.T, path string, flags int) int {
+	t.Helper()
+	descriptor, err := unix.Open(path, flags|unix.O_CLOEXEC, 0)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, unix.Close(descriptor)) })
+	return descriptor
+}
+
+// The probes start at a descriptor, so that the expiry of no ancestor hides an outdated result.
+
+func openNameProbe(t *testing.T, directory string) func() (bool, error) {
+	descriptor := openDescriptor(t, directory, unix.O_PATH)
+	return func() (bool, error) {
+		err := unix.Fstatat(descriptor, "new", new(unix.Stat_t), 0)
+		if errors.Is(err, unix.ENOENT) {
+			return false, nil
+		}
+		return true, err
+	}
+}
+
+func openListingProbe(t *testing.T, directory string) func() (bool, error) {
+	descriptor, buffer := openDescriptor(t, directory, unix.O_DIRECTORY), make([]byte, 4096)
+	return func() (bool, error) {
+		var names []string
+		_, err := unix.Seek(descriptor, 0, 0)
+		for length := 1; length > 0 && err == nil; {
+			if length, err = unix.Getdents(descriptor, buffer); err == nil {
+				_, _, names = unix.ParseDirent(buffer[:length], -1, names)
+			}
+		}
+		return slices.Contains(names, "new"), err
+	}
+}
+
+func openAttributeProbe(t *testing.T, directory string) func() (bool, error) {
+	descriptor := openDescriptor(t, directory+"/old", unix.O_PATH)
+	return func() (bool, error) {
+		var stat unix.Stat_t
+		err := unix.Fstat(descriptor, &stat)
+		return stat.Size > 0, err
+	}
+}
+
+// createProbedDirectory returns the paths on all nodes of a directory that has had no conflict.
+func (s *mountSet) createProbedDirectory(t *testing.T) (paths [nodeCount]string) {
+	t.Helper()
+	name := rand.Text()
+	directory := filepath.Join(s.sources[0], name)
+	requireNoError(t, errors.Join(os.Mkdir(directory, 0o755), os.WriteFile(directory+"/old", nil, 0o644),
+		os.Chtimes(directory, time.Time{}, time.Unix(1, 0))))
+	for node := range paths {
+		paths[node] = filepath.Join(s.mountpoints[node], name)
+	}
+	return paths
+}
+
+// fillCache returns once node 1 answers probe without a request.
+func (s *mountSet) fillCache(t *testing.T, probe cacheProbe) (paths [nodeCount]string, isChanged func() (bool, error)) {
+	t.Helper()
+	paths = s.createProbedDirectory(t)
+	isChanged = probe.open(t, paths[0])
+	readRequestCounts := func() string {
+		buffer := make([]byte, 4096)
+		length, err := unix.Getxattr(s.mountpoints[0], "system.loftlock.requests", buffer)
+		requireNoError(t, err)
+		return string(buffer[:length])
+	}
+	clustertest.WaitUntil(t, "the kernel answers from its cache", func() bool {
+		previousCounts := readRequestCounts()
+		expectProbeResult(t, isChanged, false)
+		return readRequestCounts() == previousCounts
+	})
+	return paths, isChanged
+}
+
+func expectProbeResult(t *testing.T, isChanged func() (bool, error), expected bool) {
+	t.Helper()
+	if actual, err := isChanged(); actual != expected || err != nil {
+		t.Fatalf("the probe returned isChanged = %v and error %v: expected %v", actual, err, expected)
+	}
+}
+
+func startCachingMounts(t *testing.T, options localcluster.Options) *mountSet {
+	t.Helper()
+	t.Parallel()
+	if os.Geteuid() != 0 || *sourcesFlag != "" {
+		t.Skip("the test needs root and a local source")
+	}
+	return startMountsWithOptions(t, noFault, options)
+}
+
+func TestCacheAfterChange(t *testing.T) {
+	mounts := startCachingMounts(t, localcluster.Options{})
+	for _, probe := range cacheProbes {
+		for name, node := range map[string]int{"own-node": 0, "other-node": 1, "after-handover": 1} {
+			t.Run(probe.name+"/"+name, func(t *testing.T) {
+				paths, isChanged := mounts.fillCache(t, probe)
+				if name == "after-handover" {
+					mounts.injectFault(t, fault{kind: replaceMount})
+				}
+				requireNoError(t, probe.change(paths[node]))
+				expectProbeResult(t, isChanged, true)
+			})
+		}
+	}
+}
+
+// Node 1's first replies race with the revocation, and a local creation holds the kernel's lock of the directory.
+func TestCacheBesideReplyInTransit(t *testing.T) {
+	const roundCount, readerCount = 60, 3
+	mounts := startCachingMounts(t, localcluster.Options{})
+	for _, probe := range cacheProbes {
+		t.Run(probe.name, func(t *testing.T) {
+			for round := range roundCount {
+				paths := mounts.createProbedDirectory(t)
+				requireNoError(t, unix.Stat(paths[1]+"/.", new(unix.Stat_t)))
+				var hasReturned atomic.Bool
+				var calls sync.WaitGroup
+				for range readerCount {
+					isChanged := probe.open(t, paths[0])
+					calls.Go(func() {
+						time.Sleep(time.Duration(round) * 10 * time.Microsecond)
+						if err := probeUntilChange(isChanged, &hasReturned); err != nil {
+							t.Errorf("round %d: %v", round, err)
+						}
+					})
+				}
+				if round%4 == 0 {
+					calls.Go(func() { _ = unix.Mkdir(paths[0]+"/local", 0o755) }) // Only its wait matters.
+				}
+				err := probe.change(paths[1])
+				hasReturned.Store(true)
+				calls.Wait()
+				requireNoError(t, err)
+			}
+		})
+	}
+}
+
+// probeUntilChange returns after the first call of isChanged that has started after hasReturned was set.
+func probeUntilChange(isChanged func() (bool, error), hasReturned *atomic.Bool) error {
+	for ; ; time.Sleep(20 * time.Microsecond) {
+		isExpected := hasReturned.Load()
+		switch actual, err := isChanged(); {
+		case err != nil:
+			return err
+		case isExpected && !actual:
+			return errors.New("the probe does not show a change that has returned")
+		case isExpected:
+			return nil
+		}
+	}
+}
+
+// Each fault ends with the loss of node 1's locks. Its probes may then wait or fail.
+func TestCacheOfFailedMount(t *testing.T) {
+	pauseMount := func(s *mountSet) error { return localcluster.PauseProcess(s.processes[0].command.Process.Pid) }
+	for name, inject := range map[string]func(*mountSet) error{
+		"killed":  func(s *mountSet) error { return s.processes[0].command.Process.Signal(syscall.SIGKILL) },
+		"aborted": func(s *mountSet) error { return unix.Unmount(s.mountpoints[0], unix.MNT_FORCE|unix.MNT_DETACH) },
+		"stopped": func(s *mountSet) error { return s.processes[0].command.Process.Signal(syscall.SIGINT) },
+		"frozen":  pauseMount,
+		"fenced":  func(s *mountSet) error { return errors.Join(pauseMount(s), s.cluster.PauseNode(1)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			mounts := startCachingMounts(t, localcluster.Options{FenceMethod: "lease"})
+			var changes []func() error
+			var probes []func() (bool, error)
+			for _, probe := range cacheProbes {
+				paths, isChanged := mounts.fillCache(t, probe)
+				changes, probes = append(changes, func() error { return probe.change(paths[1]) }), append(probes, isChanged)
+			}
+			requireNoError(t, inject(mounts))
+			for _, change := range changes {
+				requireNoError(t, change())
+			}
+			results := make(chan error, len(probes))
+			for index, isChanged := range probes {
+				go func() {
+					if actual, err := isChanged(); !actual && err == nil {
+						results <- fmt.Errorf("the probe %s has an outdated result", cacheProbes[index].name)
+					} else {
+						results <- nil
+					}
+				}()
+			}
+			time.Sleep(100 * time.Millisecond) // A cached result arrives meanwhile. The exit fails the waiting probes.
+			if name == "fenced" {
+				requireNoError(t, mounts.cluster.KillNode(1))
+			}
+			_ = mounts.processes[0].command.Process.Kill() // It may have exited.
+			for range probes {
+				requireNoError(t, <-results)
+			}
+		})
+	}
+}
