@@ -63,6 +63,7 @@ func (c *kernelCache) hasRecentConflict(index slot) bool {
 // getCacheTimeout returns how long the kernel may use what it is told under a lock: never past the lease.
 func (fs *fileSystem) getCacheTimeout() time.Duration {
 	remaining, _ := fs.client.Lease()
+	fs.cacheDeadline.Store(int64(boottime.Now() + mountlink.MaxCacheTimeout + mountlink.CacheTimeoutMargin))
 	return max(min(remaining-mountlink.CacheTimeoutMargin, mountlink.MaxCacheTimeout), 0)
 }
 
@@ -80,7 +81,10 @@ func (fs *fileSystem) invalidateAttributes(key lockKey) {
 	if !hasAttributes {
 		return
 	}
-	fs.invalidateInode(key.node, attributesOnly, 0)
+	err := fs.notifyKernel(key.node, func() error { return fs.kernel.InvalidateInode(key.node.id, attributesOnly, 0) })
+	if err != nil { // After an abort of the connection, the kernel keeps its caches for the files that are in use.
+		time.Sleep(time.Duration(fs.cacheDeadline.Load()) - boottime.Now())
+	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	key.node.cache.hasAttributes[key.slot] = false
@@ -89,23 +93,25 @@ func (fs *fileSystem) invalidateAttributes(key lockKey) {
 // invalidateInode invalidates the attributes of target and its pages in a range. A
 // length of zero extends to the end of the file.
 func (fs *fileSystem) invalidateInode(target *node, offset, length int64) {
-	fs.notifyKernel(target, func() error { return fs.kernel.InvalidateInode(target.id, offset, length) })
+	_ = fs.notifyKernel(target, func() error { return fs.kernel.InvalidateInode(target.id, offset, length) })
 }
 
-// notifyKernel runs notify, which sends a notification for target.
+// notifyKernel runs notify, which sends a notification for target. It fails only if the connection has ended.
 //
 // The kernel answers ENOENT while it has not processed a lookup, whose attributes
 // it would then cache. It creates the inode or forgets the node soon after.
-func (fs *fileSystem) notifyKernel(target *node, notify func() error) {
+func (fs *fileSystem) notifyKernel(target *node, notify func() error) (err error) {
 	fs.runBlockingCall(func() {
-		for errors.Is(notify(), unix.ENOENT) && fs.lifetime.Err() == nil {
+		for err = notify(); errors.Is(err, unix.ENOENT); err = notify() {
 			fs.mutex.Lock()
 			isForgotten := target.lookupCount == target.delayedLookupCount
 			fs.mutex.Unlock()
-			if isForgotten {
+			if isForgotten || fs.lifetime.Err() != nil {
+				err = nil
 				return
 			}
 			time.Sleep(notifyRetryInterval)
 		}
 	})
+	return err
 }

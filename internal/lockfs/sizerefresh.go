@@ -40,7 +40,7 @@ func (fs *fileSystem) raiseKernelSize(from caller, target *node, size uint64) {
 	defer func() { target.size.minimum = size }()
 	// The notification sets the size and then locks the last page, which a pending read may have locked.
 	notification := startBackgroundCall(func() {
-		fs.notifyKernel(target, func() error { return fs.kernel.RaiseSize(target.id, size) })
+		_ = fs.notifyKernel(target, func() error { return fs.kernel.RaiseSize(target.id, size) })
 	})
 	descriptor := noDescriptor
 	defer func() { closeDescriptor(descriptor) }()

@@ -202,6 +202,7 @@ func (r *tableRestorer) startServing() {
 	for index, target := range r.state.RetainedInodes {
 		fs.closeAfterUnlock(r.getDescriptor(index), target)
 	}
+	fs.getCacheTimeout() // It records the deadline of the predecessor's replies.
 	fs.gate.open()
 	if !r.isComparable {
 		go fs.gate.runTask(func() { _ = fs.newSourceComparison().registerMount(fs.lifetime) }) // It fails if the mount stops.
