@@ -87,7 +87,7 @@ func (fs *fileSystem) reportChangedAttributes(call threadCall, target *node, out
 
 func readAttributes(target *node, out *fuse.Attr) error {
 	var stat unix.Statx_t
-	err := readStat(target.descriptor, "", &stat)
+	err := readStatWithFlags(target.descriptor, "", target.getStatFlags(), &stat)
 	*out = fuse.Attr{
 		Ino: stat.Ino, Size: stat.Size, Blocks: stat.Blocks, Blksize: preferredIOBytes,
 		Atime: uint64(stat.Atime.Sec), Mtime: uint64(stat.Mtime.Sec), Ctime: uint64(stat.Ctime.Sec),

@@ -85,8 +85,12 @@ func (fs *fileSystem) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRan
 		if err := fs.clearSetIDBits(in.Caller, target); err != nil {
 			return err
 		}
+		sourceDescriptor, err := source.getDescriptor()
+		if err != nil {
+			return err
+		}
 		return fs.allocateSpace(func() (err error) {
-			length, err = unix.CopyFileRange(source.descriptor, new(int64(in.OffIn)), destination.descriptor,
+			length, err = unix.CopyFileRange(sourceDescriptor, new(int64(in.OffIn)), destination.descriptor,
 				new(changed.start), int(changed.end-changed.start), 0)
 			return err
 		})

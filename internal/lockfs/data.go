@@ -66,6 +66,7 @@ func (fs *fileSystem) closeData(opened *handle) {
 	if opened.node.cache.readWriteCount == 0 && fs.mappableNodes[opened.node.inode] == opened.node {
 		delete(fs.mappableNodes, opened.node.inode)
 	}
+	opened.node.removeDeferredHandle(opened)
 	if opened.node.writableCount == 0 {
 		opened.node.abandonedWrite = nil // Its thread ID may be reused.
 	}
@@ -165,7 +166,7 @@ func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, d
 	}
 	defer pin.Unpin()
 	defer fs.endWrite(target, request)
-	previousSize, err := readSize(opened.descriptor)
+	previousSize, err := fs.readSizeForWrite(target, pin)
 	if err != nil {
 		return 0, err
 	}
@@ -350,7 +351,11 @@ func (fs *fileSystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.
 	opened := fs.getHandle(in.Fh)
 	fs.writeDirtyPages(opened.node, byteRange{int64(in.Offset), allPages.end}) // They may fill a hole.
 	return toStatus(fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
-		offset, err := unix.Seek(opened.descriptor, int64(in.Offset), int(in.Whence))
+		descriptor, err := opened.getDescriptor()
+		if err != nil {
+			return err
+		}
+		offset, err := unix.Seek(descriptor, int64(in.Offset), int(in.Whence))
 		out.Offset = uint64(offset)
 		return err
 	}, claimData(opened.node, loftlock.PR)))

@@ -15,8 +15,7 @@ type deferredOpen struct {
 	mutex    sync.Mutex
 	isClosed bool
 	flags    int
-	// user is zero if each request runs with suitable credentials.
-	user credentials
+	user     credentials
 }
 
 // getDescriptor opens the source if that has been deferred.
@@ -28,10 +27,14 @@ func (h *handle) getDescriptor() (descriptor int, err error) {
 	open.mutex.Lock()
 	defer open.mutex.Unlock()
 	if h.descriptor == noDescriptor && !open.isClosed {
-		err = open.user.run(func() (err error) {
-			h.descriptor, err = unix.Open(h.node.getPath(), open.flags, 0)
-			return err
-		})
+		finished := make(chan error)
+		go func() { // The calling thread may have the credentials of another user.
+			finished <- open.user.run(func() (err error) {
+				h.descriptor, err = unix.Open(h.node.getPath(), open.flags, 0)
+				return err
+			})
+		}()
+		err = <-finished
 	}
 	return h.descriptor, err
 }

@@ -148,7 +148,7 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 			opened.descriptor, err = unix.Open(target.getPath(), flags, 0)
 		case fs.source.isNFS: // The client caches the server's answer for each user.
 			err = unix.Faccessat(unix.AT_FDCWD, target.getPath(), unix.R_OK, unix.AT_EACCESS)
-			fallthrough
+			opened.deferred = &deferredOpen{flags: flags, user: fs.readCredentials(in.Caller)}
 		default:
 			opened.deferred = &deferredOpen{flags: flags}
 		}

@@ -118,7 +118,8 @@ func (c *entryCache) prepareLookup(parent, child *node) (isCacheable bool) {
 	ctx, cancel := context.WithTimeout(fs.lifetime, lookupLockTimeout)
 	defer cancel()
 	for _, required := range claims {
-		if pin, err := fs.waitForPin(ctx, required); err == nil {
+		// Without validatePin, so that one fetch from NFS follows all grants.
+		if pin, err := fs.waitForGrant(ctx, required); err == nil {
 			pin.Unpin()
 		}
 	}

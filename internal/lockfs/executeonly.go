@@ -26,10 +26,14 @@ const (
 	maxProgramCopyBytes = 256 << 20
 )
 
-// openSourceFile sets the descriptor of opened.
+// openSourceFile sets the descriptor of opened, or defers that.
 func (fs *fileSystem) openSourceFile(from caller, opened *handle, in *fuse.OpenIn) (err error) {
 	target := opened.node
-	opened.descriptor, err = fs.reopenFile(target, in.Flags)
+	if trust := target.getTrust(); trust != nil && in.Flags&forwardedOpenFlags == unix.O_RDONLY {
+		err = fs.openUnlessTrusted(opened, trust, fs.readCredentials(in.Caller))
+	} else {
+		opened.descriptor, err = fs.reopenFile(target, in.Flags)
+	}
 	if !errors.Is(err, unix.EACCES) || in.Flags&executionFlag == 0 || !fs.source.isNFS || fs.owner.Uid != 0 {
 		return err
 	}
@@ -61,7 +65,11 @@ func (h *handle) readAt(buffer []byte, offset int64) (int, error) {
 			return 0, unix.EIO
 		}
 	}
-	return readFull(h.descriptor, buffer, offset)
+	descriptor, err := h.getDescriptor()
+	if err != nil {
+		return 0, err
+	}
+	return readFull(descriptor, buffer, offset)
 }
 
 // copyProgram returns a memory file with the size bytes of program, if user may execute it.

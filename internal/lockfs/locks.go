@@ -186,6 +186,15 @@ func (fs *fileSystem) tryPin(required claim) (pin lockcache.Pin, isPinned bool) 
 }
 
 func (fs *fileSystem) waitForPin(ctx context.Context, required claim) (lockcache.Pin, error) {
+	pin, err := fs.waitForGrant(ctx, required)
+	if err != nil {
+		return pin, err
+	}
+	return pin, fs.validatePin(pin, required)
+}
+
+// waitForGrant returns a pin that the caller must validate before it uses the source.
+func (fs *fileSystem) waitForGrant(ctx context.Context, required claim) (lockcache.Pin, error) {
 	if required.priority == lockcache.PriorityWriteback && fs.lifetime.Err() != nil {
 		ctx = context.WithoutCancel(ctx) // A mount that stops still writes its dirty pages.
 	}
@@ -196,7 +205,7 @@ func (fs *fileSystem) waitForPin(ctx context.Context, required claim) (lockcache
 	if err != nil {
 		return pin, cmp.Or(context.Cause(ctx), errLocksUnavailable)
 	}
-	return pin, fs.validatePin(pin, required)
+	return pin, nil
 }
 
 // validatePin prepares the source for an operation under pin. After an error it has ended pin.
@@ -204,7 +213,7 @@ func (fs *fileSystem) validatePin(pin lockcache.Pin, required claim) (err error)
 	if required.priority != lockcache.PriorityWriteback && fs.lifetime.Err() != nil {
 		err = errLocksUnavailable
 	} else {
-		err = fs.revalidateSource(required.lockKey, pin.Sequence())
+		err = fs.revalidateSource(required, pin.Sequence())
 	}
 	if err != nil {
 		pin.Unpin()
@@ -248,6 +257,7 @@ func (fs *fileSystem) handleRevocation(entry *lockcache.Entry, reason lockcache.
 	case nameSlot:
 		fs.entries.invalidateEntries(key.node)
 	case writeSlot, metaSlot:
+		fs.endTrust(key.node)
 		if key.slot == writeSlot {
 			fs.releaseData(key.node)
 		} else if key.node.isDirectory() {

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
 // An NFS client caches data, attributes and directory entries, and knows nothing of Loftlock's locks. The functions
@@ -19,6 +22,7 @@ type sourceCache struct {
 	// sequences has, for each lock, the grant under which the attributes were last fetched.
 	// Two grants have the same number only if no conflicting grant lies between them.
 	sequences [writeSlot + 1]atomic.Uint64
+	trust     atomic.Pointer[sourceTrust]
 	// mutex serializes those fetches, and guards the fields below.
 	mutex sync.Mutex
 	// changeTimeAtGrant is what other nodes may have cached, unless isChangePublished.
@@ -40,22 +44,62 @@ func readCurrentStat(descriptor int, stat *unix.Statx_t) error {
 	return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, stat)
 }
 
-// revalidateSource fetches the attributes once after each grant of a meta or write lock, which the caller has pinned.
-// If a directory has changed, the client then also drops its entries.
-func (fs *fileSystem) revalidateSource(key lockKey, sequence uint64) error {
-	cache := &key.node.source
-	if !fs.source.isNFS || key.slot > writeSlot || cache.sequences[key.slot].Load() == sequence {
+// revalidateSource fetches the attributes once after each grant of a meta or write lock, which the caller has pinned for
+// required. One fetch serves both locks of a file. If a directory has changed, the client then also drops its entries.
+func (fs *fileSystem) revalidateSource(required claim, sequence uint64) error {
+	target, cache := required.node, &required.node.source
+	if !fs.source.isNFS || required.slot > writeSlot {
+		return nil
+	}
+	if required.mode == loftlock.EX {
+		fs.endTrust(target)
+	}
+	isValidated := func() bool { return cache.sequences[required.slot].Load() == sequence }
+	if isValidated() && (target.getTrust() != nil || !canTrust(target)) {
 		return nil
 	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
+	var sequences [writeSlot + 1]uint64
+	sequences[required.slot] = sequence
+	hasAllPins := true
+	if otherSlot := metaSlot + writeSlot - required.slot; target.isRegular() {
+		var pin lockcache.Pin
+		if pin, hasAllPins = fs.getLock(lockKey{target, otherSlot}).PinCached(loftlock.PR); hasAllPins {
+			defer pin.Unpin()
+			sequences[otherSlot] = pin.Sequence()
+		}
+	}
+	if isValidated() && (target.getTrust() != nil || !hasAllPins) {
+		return nil
+	}
 	var stat unix.Statx_t
-	if err := readCurrentStat(key.node.descriptor, &stat); err != nil {
+	if err := readCurrentStat(target.descriptor, &stat); err != nil {
 		return err
 	}
 	cache.changeTimeAtGrant, cache.isChangePublished = stat.Ctime, false
-	cache.sequences[key.slot].Store(sequence)
+	for index, validated := range sequences {
+		if validated != 0 {
+			cache.sequences[index].Store(validated)
+		}
+	}
+	if hasAllPins {
+		fs.startTrust(target)
+	}
 	return nil
+}
+
+// readSizeForWrite is readSize under pin, which has the write lock of target in EX. After a write, an NFS client would fetch
+// all attributes again, although it has the size. That suffices if the mount's own record of the last change agrees.
+func (fs *fileSystem) readSizeForWrite(target *node, pin lockcache.Pin) (uint64, error) {
+	if fs.source.isNFS && target.size.exactGrant.Load() == pin.Sequence() {
+		var stat unix.Statx_t
+		err := unix.Statx(target.descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat)
+		if err == nil && target.size.hasMaximum(stat.Size) {
+			return stat.Size, nil
+		}
+	}
+	return readSize(target.descriptor)
 }
 
 // publishDirectoryChange makes sure that other clients will notice a change to the entries of directory. They compare

@@ -47,12 +47,9 @@ func hasNFSACL(path string) bool {
 	return !isModeEquivalent(acl[:length])
 }
 
-// readCallerACL answers a request for accessACLName on a source without POSIX ACLs. The thread has the credentials of
+// readCallerACL answers a request for accessACLName if hasNFSACL. The thread has the credentials of
 // the caller.
 func (fs *fileSystem) readCallerACL(header *fuse.InHeader, path string, value []byte) (length int, err error) {
-	if !fs.source.isNFS || !hasNFSACL(path) {
-		return 0, unix.ENODATA
-	}
 	// The kernel does not cache an ACL that was invalidated during its request.
 	if err := fs.kernel.InvalidateInode(header.NodeId, attributesOnly, 0); err != nil {
 		return 0, err

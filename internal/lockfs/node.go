@@ -102,11 +102,15 @@ func (n *node) getPath() string { return "/proc/self/fd/" + strconv.Itoa(n.descr
 
 // readStat reads the attributes of name in directory, or of directory itself if name is empty.
 func readStat(directory int, name string, stat *unix.Statx_t) error {
-	flags := unix.AT_EMPTY_PATH | unix.AT_SYMLINK_NOFOLLOW | unix.AT_NO_AUTOMOUNT
+	return readStatWithFlags(directory, name, 0, stat)
+}
+
+func readStatWithFlags(directory int, name string, flags int, stat *unix.Statx_t) error {
+	flags |= unix.AT_EMPTY_PATH | unix.AT_SYMLINK_NOFOLLOW | unix.AT_NO_AUTOMOUNT
 	return unix.Statx(directory, name, flags, unix.STATX_BASIC_STATS|unix.STATX_BTIME, stat)
 }
 
-// openPath returns an O_PATH descriptor of name in parent and fills stat. Inode
+// openPath returns an O_PATH descriptor of name in parent and fills stat, of which NFS keeps only the identity current. Inode
 // numbers identify locks, so a file on another device is refused.
 func (fs *fileSystem) openPath(parent *node, name string, stat *unix.Statx_t) (int, error) {
 	descriptor, err := unix.Openat(parent.descriptor, name, pathFlags, 0)
@@ -119,7 +123,7 @@ func (fs *fileSystem) openPath(parent *node, name string, stat *unix.Statx_t) (i
 	if err != nil {
 		return noDescriptor, err
 	}
-	if err = readStat(descriptor, "", stat); err == nil &&
+	if err = readStatWithFlags(descriptor, "", fs.source.getStatFlags(), stat); err == nil &&
 		unix.Mkdev(stat.Dev_major, stat.Dev_minor) != fs.source.device {
 		err = unix.EXDEV
 	}

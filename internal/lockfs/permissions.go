@@ -191,7 +191,8 @@ func (fs *fileSystem) isCheckedBySource() bool { return fs.owner.Uid != 0 || fs.
 // clearSetIDBits precedes a change of the data of target, and does what a local file system does for from.
 func (fs *fileSystem) clearSetIDBits(from fuse.Caller, target *node) error {
 	var stat unix.Statx_t
-	if err := unix.Statx(target.descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_MODE|unix.STATX_GID, &stat); err != nil ||
+	flags := unix.AT_EMPTY_PATH | fs.source.getStatFlags() // An NFS server clears them, so only the mode that the kernel may have matters.
+	if err := unix.Statx(target.descriptor, "", flags, unix.STATX_MODE|unix.STATX_GID, &stat); err != nil ||
 		stat.Mode&setIDBits == 0 || hasCapability(from, unix.CAP_FSETID, 0) {
 		return err
 	}

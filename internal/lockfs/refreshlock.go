@@ -67,7 +67,13 @@ func (fs *fileSystem) pinDataForGrowth(from caller, target *node, end uint64) (l
 
 // outgrowsRefresh reports whether end is past the size of target while a node holds its refresh lock.
 func (fs *fileSystem) outgrowsRefresh(target *node, pin lockcache.Pin, end uint64) bool {
-	if size, err := readSize(target.descriptor); err != nil || end <= size ||
+	fs.mutex.Lock()
+	isUnshared := target.sizeBarrier.unsubscribedGrant == pin.Sequence()
+	fs.mutex.Unlock()
+	if isUnshared && target.size.refreshCount.Load() == 0 {
+		return false
+	}
+	if size, err := fs.readSizeForWrite(target, pin); err != nil || end <= size ||
 		target.size.refreshCount.Load() == 0 && !fs.mayHaveSizeSubscriber(target, pin) {
 		return false
 	}

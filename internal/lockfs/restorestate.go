@@ -184,6 +184,7 @@ func (r *tableRestorer) restoreHandle(saved savedHandle) error {
 	}
 	if opened.descriptor == noDescriptor {
 		opened.deferred = &deferredOpen{flags: saved.OpenFlags, user: saved.OpenUser.restore()}
+		target.addDeferredHandle(opened)
 	}
 	fs.insertHandle(saved.ID, opened)
 	if target.isDirectory() {

@@ -89,6 +89,12 @@ func (k *kernelSize) mayExceed(size uint64) bool {
 	return k.maximum > size
 }
 
+func (k *kernelSize) hasMaximum(size uint64) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.maximum == size
+}
+
 func (k *kernelSize) mayBeBelow(size uint64) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
@@ -286,7 +292,7 @@ func (fs *fileSystem) synchronizeSizeLocked(from caller, target *node) (err erro
 		}
 	}()
 	var stat unix.Statx_t
-	if err := unix.Statx(target.descriptor, "", unix.AT_EMPTY_PATH,
+	if err := unix.Statx(target.descriptor, "", unix.AT_EMPTY_PATH|target.getStatFlags(),
 		unix.STATX_SIZE|unix.STATX_MODE|unix.STATX_UID|unix.STATX_GID, &stat); err != nil {
 		return err
 	}

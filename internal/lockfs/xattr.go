@@ -37,20 +37,36 @@ func (fs *fileSystem) GetXAttr(
 	if key, isVirtual := strings.CutPrefix(name, virtualAttributePrefix); isVirtual {
 		return fs.getVirtualAttribute(newCaller(cancel, header), header.NodeId, key, value)
 	}
-	return fs.readExtendedAttributes(cancel, header, func(target *node) (int, error) {
-		path := target.getPath()
-		length, err := unix.Getxattr(path, name, value)
-		switch {
-		case err == nil && name == accessACLName && fs.isRenameThroughAlias(header, target):
-			return length, fs.grantWriteInACL(header.NodeId, value[:min(length, len(value))])
-		case !errors.Is(err, unix.EOPNOTSUPP):
-		case name == accessACLName:
-			return fs.readCallerACL(header, path, value)
-		case strings.HasPrefix(name, aclNamePrefix):
-			err = unix.ENODATA // The kernel fails its permission check with any other error.
-		}
+	return fs.readExtendedAttributes(cancel, header, func(target *node) (length int, err error) {
+		err = fs.withAbsentAttributes(target, name, func() (isAbsent bool, err error) {
+			length, err = fs.source.readExtendedAttribute(target, name, value)
+			switch {
+			case errors.Is(err, errNFSACL):
+				length, err = fs.readCallerACL(header, target.getPath(), value)
+				return false, err
+			case err == nil && name == accessACLName && fs.isRenameThroughAlias(header, target):
+				err = fs.grantWriteInACL(header.NodeId, value[:min(length, len(value))])
+			}
+			return errors.Is(err, unix.ENODATA), err
+		})
 		return length, err
 	})
+}
+
+// errNFSACL replaces the POSIX access control list of a file whose NFS 4 list depends on the caller.
+var errNFSACL = errors.New("the file has an NFS 4 access control list")
+
+func (s *source) readExtendedAttribute(target *node, name string, value []byte) (length int, err error) {
+	path := target.getPath()
+	length, err = unix.Getxattr(path, name, value)
+	switch {
+	case !errors.Is(err, unix.EOPNOTSUPP):
+	case name == accessACLName && s.isNFS && hasNFSACL(path):
+		err = errNFSACL
+	case strings.HasPrefix(name, aclNamePrefix):
+		err = unix.ENODATA // The kernel fails its permission check with any other error.
+	}
+	return length, err
 }
 
 // virtualAttributePrefix starts the names of the extended attributes that the mount answers itself.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Compares permissions and times on `loftlock mount` with those on its NFS source, and tests shared mappings on the
+# Compares permissions and times on `loftlock mount` with those on its NFS source, counts its requests, and tests shared mappings on the
 # guest's kernel, which is older than Linux 6.6. One guest is the server and has two clients with separate caches.
 # Usage: test/guest/nfs-semantics.sh [NFS_VERSION...]. LOFTLOCK_BINARY replaces the binary that is built from the checkout.
 set -euo pipefail
@@ -17,7 +17,7 @@ if [[ -n ${LOFTLOCK_BINARY:-} ]]; then
 else
 	CGO_ENABLED=0 go build -o "$shared_directory/loftlock" ./cmd/loftlock
 fi
-cp test/guest/nfs_semantics.py internal/lockfs/testdata/mappings.py "$shared_directory"
+cp test/guest/nfs_{semantics,costs}.py internal/lockfs/testdata/mappings.py "$shared_directory"
 wait_for_guest 1
 
 run_in_guest 1 bash -e <<-END
@@ -39,7 +39,7 @@ for version in "$@"; do
 		END
 		wait_until 120 run_in_guest 1 "findmnt /mount$number"
 	done
-	for check in "nfs_semantics.py /export/$version /nfs2 /mount1" \
+	for check in "nfs_costs.py /export/$version /nfs1 /mount1 /mount2" "nfs_semantics.py /export/$version /nfs2 /mount1" \
 		"mappings.py system_calls /mount1/calls /mount2/calls" "mappings.py growth /mount1/grown /mount2/grown"; do
 		result=passed
 		run_in_guest 1 "timeout 300 python3 /shared/$check" </dev/null || result=FAILED
