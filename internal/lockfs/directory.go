@@ -172,26 +172,25 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 	opened := fs.getHandle(in.Fh)
 	fs.removeListingReceiver(opened.node, in.Pid)
 	return toStatus(fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
-		entryCount, err := fs.readEntries(opened, in, out)
-		if entryCount > 0 && opened.cachesListing {
-			fs.addListingReceiver(opened.node, in.Pid)
+		if opened.cachesListing {
+			defer fs.addListingReceiver(opened.node, in.Pid)
 		}
-		return err
+		return fs.readEntries(opened, in, out)
 	}, claimMeta(opened.node, loftlock.PR)))
 }
 
 // readEntries needs the meta lock of the directory.
-func (fs *fileSystem) readEntries(opened *handle, in *fuse.ReadIn, out *fuse.DirEntryList) (entryCount int, err error) {
+func (fs *fileSystem) readEntries(opened *handle, in *fuse.ReadIn, out *fuse.DirEntryList) error {
 	descriptor, err := opened.getDescriptor()
 	if err != nil {
-		return 0, err
+		return err
 	}
 	if _, err := unix.Seek(descriptor, int64(in.Offset), io.SeekStart); err != nil {
 		var stat unix.Statx_t
 		if readStat(descriptor, "", &stat) == nil && stat.Nlink == 0 {
-			return 0, unix.ENOENT // ext4 rejects the offsets of a directory once it is removed.
+			return unix.ENOENT // ext4 rejects the offsets of a directory once it is removed.
 		}
-		return 0, err
+		return err
 	}
 	buffer, _ := direntBuffers.Get().(*direntBuffer)
 	defer direntBuffers.Put(buffer)
@@ -199,18 +198,15 @@ func (fs *fileSystem) readEntries(opened *handle, in *fuse.ReadIn, out *fuse.Dir
 	for {
 		length, err := unix.Getdents(descriptor, buffer[:min(in.Size, maxDirentBytes)])
 		if length <= 0 {
-			return entryCount, err
+			return err
 		}
 		for offset := 0; offset < length; {
 			var next fuse.DirEntry
 			offset += next.Parse(buffer[offset:])
-			switch {
-			case fs.source.isHiddenName(next.Name): // The mount that has hidden it may have ended.
+			if fs.source.isHiddenName(next.Name) { // The mount that has hidden it may have ended.
 				fs.hidden.scheduleDeletion(in.Caller, entryName{opened.node, next.Name})
-			case out.AddDirEntry(next):
-				entryCount++
-			default:
-				return entryCount, nil
+			} else if !out.AddDirEntry(next) {
+				return nil
 			}
 		}
 	}

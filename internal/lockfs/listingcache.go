@@ -14,6 +14,12 @@ import (
 // The meta lock of a directory covers its listing, which the kernel keeps in the directory's pages. A listing does not
 // expire, but the kernel needs current attributes before it starts to read one. It also notices the changes of its own node.
 
+// blockedReceiverTimeout bounds the wait for a receiver that is blocked, as on a page that a preempted thread has locked.
+const blockedReceiverTimeout = 5 * time.Second
+
+// listingCalls are getdents64, and the older getdents of x86-64 and the two of its 32-bit programs.
+var listingCalls = []int{unix.SYS_GETDENTS64, 78, 141, 220}
+
 // cachedListing records that the kernel may have the listing of a directory. fileSystem.mutex guards it.
 type cachedListing struct {
 	// changeTime is from before the first reply, or zero. It reveals a change that has bypassed the mounts.
@@ -106,7 +112,27 @@ func (fs *fileSystem) waitForListingReceiver(listing *cachedListing, call thread
 	for !isProcessed() && fs.hasRequest(call.request) {
 		time.Sleep(replyPollInterval)
 	}
-	fs.waitForCall(call, blockedCallTimeout, isProcessed)
+	threadID := call.request.ThreadID
+	_, startTicks := readThreadActivity(threadID)
+	for deadline := time.Now().Add(blockedReceiverTimeout); !isProcessed(); time.Sleep(replyPollInterval) {
+		// A thread that is preempted while it leaves a wait also has the state of a sleeping one. Only this file shows that it runs.
+		systemCall := readThreadFile(threadID, "syscall")
+		switch state, ticks := readThreadActivity(threadID); {
+		case ticks >= startTicks+callEndTicks:
+			return
+		case state == "R" || systemCall == "running\n":
+		case state != "D" || time.Now().After(deadline) || !fs.mayWaitForListingPage(threadID, systemCall):
+			return
+		}
+	}
+}
+
+// mayWaitForListingPage is false if the thread, which is blocked, is known to be in a later call. That may wait for the revocation.
+func (fs *fileSystem) mayWaitForListingPage(threadID uint32, systemCall string) bool {
+	number, _, isKnown := parseCallArguments(systemCall)
+	function := readThreadFile(threadID, "wchan") // iterate_dir takes the kernel's lock of the directory.
+	return (!isKnown || slices.Contains(listingCalls, number)) && function != "iterate_dir" &&
+		len(fs.server.ListUnanswered(func(request fusedev.Summary) bool { return request.ThreadID == threadID })) == 0
 }
 
 // discardDirectoryCaches is for a change of directory that the kernel does not apply to its own inode.
