@@ -69,6 +69,8 @@ locks stay valid. On SIGHUP it exits, and a background process serves until then
 	set.BoolVar(&options.AllowOther, "allow-other", false, "let every user access the mount; needs root")
 	set.IntVar(&options.MaxCachedFiles, "max-cached-files", lockfs.DefaultMaxCachedFiles,
 		"`COUNT` of idle files and directories that keep their locks")
+	options.MemoryLimit = lockfs.DefaultMemoryLimit
+	set.Var(&options.MemoryLimit, "memory-limit", "`SIZE` of this process's memory, at which it evicts idle files and directories")
 	set.BoolVar(&options.AssumeCoherent, "assume-coherent", false,
 		"declare that SOURCE shows each node's changes to all others at once, with the same inode numbers")
 	// It ends two holders of one directory and leases that no other node breaks. It attaches programs to the machine's kernel, so

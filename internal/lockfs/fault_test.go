@@ -207,6 +207,7 @@ func TestInvalidOptions(t *testing.T) {
 		"not a directory":  {Source: inner, Mountpoint: file, MaxCachedFiles: 1},
 		"is inside source": {Source: directory, Mountpoint: inner, MaxCachedFiles: 1},
 		"at least 1":       {Source: inner, Mountpoint: directory},
+		"at least 96MiB":   {Source: inner, Mountpoint: directory, MaxCachedFiles: 1, MemoryLimit: 1 << 20},
 		"lockspace has":    {Source: inner, Mountpoint: directory, MaxCachedFiles: 1, Lockspace: strings.Repeat("x", 300)},
 	} {
 		if err := resolveOptions(&options); err == nil || !strings.Contains(err.Error(), expected) {

@@ -93,7 +93,10 @@ type fileSystem struct {
 	// idleNodes holds each *node that has no reference and may have locks, the most recently used first.
 	// idleDescriptors holds those of them that have a descriptor.
 	idleNodes, idleDescriptors list.List
-	handles                    map[uint64]*handle
+	memory                     *memoryBudget
+	// isEvictionPaused is set during a handover.
+	isEvictionPaused bool
+	handles          map[uint64]*handle
 	// mappableNodes has, by inode number, the nodes that may be mapped for writing.
 	mappableNodes map[uint64]*node
 	openNodes     *fusedev.NodeTable

@@ -80,11 +80,10 @@ func (fs *fileSystem) freezeMount() (*frozenMount, error) {
 	}
 }
 
-func (fs *fileSystem) swapMaxIdleCount(count int) (previous int) {
+func (fs *fileSystem) setEvictionPaused(isPaused bool) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	previous, fs.maxIdleCount = fs.maxIdleCount, count
-	return previous
+	fs.isEvictionPaused = isPaused
 }
 
 // stopWork freezes the gate and the server.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"os"
 	"slices"
@@ -80,7 +79,8 @@ func (fs *fileSystem) handOverMount(successor handoverSocket) (err error) {
 		return fmt.Errorf("query the daemon: %w", err)
 	}
 	// An eviction can take 1 s, and a scan would start further ones between the attempts to freeze.
-	defer fs.swapMaxIdleCount(fs.swapMaxIdleCount(math.MaxInt))
+	fs.setEvictionPaused(true)
+	defer fs.setEvictionPaused(false)
 	frozen, err := fs.freezeMount()
 	if err != nil {
 		return err

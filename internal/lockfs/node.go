@@ -20,6 +20,8 @@ const (
 	descriptorTimeout = 2 * time.Second
 	// maxReopenDepth ends a cycle of outdated parent pointers.
 	maxReopenDepth = unix.PathMax / 2
+	// maxEvictionCount bounds the evictions for one node that becomes idle. It exceeds 1, so that the cache can shrink.
+	maxEvictionCount = 2
 	// aliasFlag is set in the IDs of addAlias.
 	aliasFlag = 1 << 62
 	pathFlags = unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC
@@ -301,7 +303,6 @@ func (fs *fileSystem) withNode(id uint64, operation func(*node) error) fuse.Stat
 }
 
 func (fs *fileSystem) dropReference(target *node) {
-	var evicted *node
 	descriptor := noDescriptor
 	fs.mutex.Lock()
 	target.referenceCount--
@@ -311,18 +312,22 @@ func (fs *fileSystem) dropReference(target *node) {
 		descriptor = fs.evictNode(target)
 	default:
 		target.idleElement, target.idleSince = fs.idleNodes.PushFront(target), time.Now()
-		if fs.idleNodes.Len() > fs.maxIdleCount {
-			evicted, _ = fs.idleNodes.Back().Value.(*node)
-			descriptor = fs.evictNode(evicted)
+		descriptor = fs.cacheDescriptor(target)
+		maxIdleCount := min(fs.maxIdleCount, fs.memory.getMaxIdleCount(fs.idleNodes.Len()))
+		for count := 0; count < maxEvictionCount && fs.idleNodes.Len() > maxIdleCount && !fs.isEvictionPaused; count++ {
+			evicted, _ := fs.idleNodes.Back().Value.(*node)
+			defer fs.finishEviction(evicted, fs.evictNode(evicted))
 		}
-		defer closeDescriptor(fs.cacheDescriptor(target))
 	}
 	fs.mutex.Unlock()
 	closeDescriptor(descriptor)
-	if evicted != nil {
-		// Linux 6.18 and later then forget the node. Earlier ones do so under memory pressure.
-		go fs.runBlockingCall(func() { _ = fs.kernel.PruneInode(evicted.id) })
-	}
+}
+
+// finishEviction follows evictNode, which has returned descriptor, without the mutex.
+func (fs *fileSystem) finishEviction(evicted *node, descriptor int) {
+	closeDescriptor(descriptor)
+	// Linux 6.18 and later then forget the node. Earlier ones do so under memory pressure.
+	go fs.runBlockingCall(func() { _ = fs.kernel.PruneInode(evicted.id) })
 }
 
 // cacheDescriptor keeps the descriptor of target, which has become idle. The caller holds the mutex and closes excess.

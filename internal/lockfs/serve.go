@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
@@ -29,8 +30,10 @@ const (
 	// DefaultLockspace is the lockspace of the command unless it is given one.
 	DefaultLockspace = "mount"
 	// DefaultMaxCachedFiles is the command's default for Options.MaxCachedFiles.
-	DefaultMaxCachedFiles = 65536
+	DefaultMaxCachedFiles = 262144
 
+	// maxIdleDescriptorCount bounds the descriptors of idle nodes.
+	maxIdleDescriptorCount = 65536
 	// maxBackgroundRequests is far above the kernel's default. A revocation may wait
 	// for a background request, which must not queue behind reads that wait for locks.
 	maxBackgroundRequests = 4096
@@ -63,6 +66,8 @@ type Options struct {
 	AllowOther bool
 	// MaxCachedFiles bounds the idle files and directories that keep their locks.
 	MaxCachedFiles int
+	// MemoryLimit bounds the memory of the process, by evicting such files. Zero selects DefaultMemoryLimit.
+	MemoryLimit bytesize.Size
 	// AssumeCoherent accepts a source that is not known to be coherent.
 	AssumeCoherent bool
 	// RefuseLocalLocks attaches a lockfilter.Filter.
@@ -355,6 +360,8 @@ func resolveOptions(options *Options) (err error) {
 	switch {
 	case options.MaxCachedFiles < 1:
 		return fmt.Errorf("the limit of cached files is %d: expected at least 1", options.MaxCachedFiles)
+	case options.MemoryLimit != 0 && options.MemoryLimit < minMemoryLimit:
+		return fmt.Errorf("the memory limit is %v: expected at least %v", options.MemoryLimit, bytesize.Size(minMemoryLimit))
 	case len(options.Lockspace) > loftlock.MaxLockspaceLength:
 		return fmt.Errorf("the lockspace has %d bytes: expected at most %d", len(options.Lockspace),
 			loftlock.MaxLockspaceLength)
@@ -431,8 +438,9 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 		mountpoint:    options.Mountpoint,
 		owner:         fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
 		maxIdleCount:  options.MaxCachedFiles,
+		memory:        newMemoryBudget(int64(cmp.Or(options.MemoryLimit, DefaultMemoryLimit))),
 		// The other half is for open files.
-		maxDescriptorCount: int(min(limit.Cur/2, DefaultMaxCachedFiles)),
+		maxDescriptorCount: int(min(limit.Cur/2, maxIdleDescriptorCount)),
 		lifetime:           lifetime,
 		nodesByID:          map[uint64]*node{},
 		nodesByInode:       map[uint64]*node{},

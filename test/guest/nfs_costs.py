@@ -16,7 +16,7 @@ USER_ID = 1000
 FILE_COUNT = 200
 # It exceeds the timeouts of the mount's kernel caches, and the NFS client's shortest one.
 REPETITION_DELAY_SECONDS = 8
-# The mount's probe sends one GETATTR in each second, and a directory's attributes can expire.
+# A directory's attributes can expire. The mount's probe adds one GETATTR in each second.
 MAX_REPEATED_COUNT = 10
 PERIODIC_REQUESTS = ("STATFS", "FSSTAT", "SEQUENCE", "RENEW")
 
@@ -70,8 +70,9 @@ def measure_all(nfs_mountpoint: str, mountpoint: str) -> bool:
     is_within_limit = True
     for name, script in READ_SCRIPTS.items():
         for target, directory in directories.items():
+            start_time = time.monotonic()
             count = measure_script(f"{name}, repeated, {target}", script, directory, nfs_mountpoint)
-            is_within_limit &= target == "plain" or count <= MAX_REPEATED_COUNT
+            is_within_limit &= target == "plain" or count <= MAX_REPEATED_COUNT + time.monotonic() - start_time
     return is_within_limit
 
 

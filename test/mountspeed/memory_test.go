@@ -8,7 +8,10 @@ import (
 	"testing"
 )
 
-var fileCountFlag = flag.Int("file-count", 50000, "the number of files that BenchmarkMemory reads")
+var (
+	fileCountFlag  = flag.Int("file-count", 50000, "the number of files that BenchmarkMemory reads")
+	mountFlagsFlag = flag.String("mount-flags", "", "further flags of the mount in BenchmarkMemory, separated by spaces")
+)
 
 // readMemoryBytes returns a field of the process's status that is in KiB.
 func readMemoryBytes(t testing.TB, processID int, field string) int {
@@ -28,7 +31,7 @@ func BenchmarkMemory(b *testing.B) {
 	source := createPublicDirectory(b)
 	requireNoError(b, populateFiles(*fileCountFlag, 100, 1)(source))
 	for b.Loop() {
-		mounts := startMounts(b, 1, source)
+		mounts := startMounts(b, 1, source, strings.Fields(*mountFlagsFlag)...)
 		idleBytes := readMemoryBytes(b, mounts.processIDs[0], "VmHWM")
 		requireNoError(b, readFiles(2**fileCountFlag, *fileCountFlag, 1)(mounts.mountpoints))
 		peakBytes := readMemoryBytes(b, mounts.processIDs[0], "VmHWM")
