@@ -244,11 +244,11 @@ type counters struct {
 	byOpcode                  fusedev.RequestCounter
 }
 
-func (c *counters) countRequest(request fusedev.Request) {
+func (c *counters) countRequest(request fusedev.Request, isOwn bool) {
 	c.requestCount.Add(1)
 	c.byOpcode.Add(request.GetOpcode(), 1)
 	// The kernel's own requests have no thread, and monitoring calls statfs on an idle mount.
-	if threadID := request.GetCaller().Pid; threadID != 0 && request.GetOpcode() != fusedev.OpcodeStatFs {
+	if threadID := request.GetCaller().Pid; threadID != 0 && !isOwn && request.GetOpcode() != fusedev.OpcodeStatFs {
 		previousTime := time.Duration(c.lastUseTime.Swap(int64(boottime.Now())))
 		if previousID := c.lastThreadID.Swap(threadID); previousID != threadID {
 			c.jobs.addCall(previousID, previousTime)

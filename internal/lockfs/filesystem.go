@@ -121,7 +121,7 @@ func (fs *fileSystem) handleRequest(request fusedev.Request, buffer []byte) (rep
 		fs.accountsWriteCalls.Store(request.GetCapabilities()&fuse.CAP_HAS_RESEND != 0)
 		fs.entries.canExpire.Store(request.GetCapabilities()&fuse.CAP_HAS_EXPIRE_ONLY != 0)
 	}
-	fs.counters.countRequest(request)
+	fs.counters.countRequest(request, fs.isOwnRequest(request.GetCaller().Pid))
 	var err error
 	if fs.source.isNFS && needsCallerCredentials(request.GetOpcode()) {
 		err = fs.runAsCaller(request.GetCaller(), dispatch)

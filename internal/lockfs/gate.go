@@ -123,8 +123,7 @@ func (fs *fileSystem) handleGatedRequest(request fusedev.Request, buffer []byte)
 		return request.EncodeFailure(unix.ENAMETOOLONG)
 	}
 	isOwn := func() bool {
-		_, isFound := fs.ownThreads.Load(request.GetCaller().Pid)
-		return isFound || fs.moves.isOwnThread(request.GetCaller().Pid)
+		return fs.isOwnRequest(request.GetCaller().Pid) || fs.moves.isOwnThread(request.GetCaller().Pid)
 	}
 	for {
 		fs.gate.enterRequest(request, isOwn)

@@ -37,6 +37,10 @@ type lookup struct {
 func (fs *fileSystem) Lookup(
 	cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut,
 ) fuse.Status {
+	if name == expiryProbeName && fs.isOwnRequest(header.Pid) {
+		out.SetEntryTimeout(expiryProbeTimeout)
+		return fuse.OK
+	}
 	fs.entries.observeRequest(newCaller(cancel, header))
 	if fs.source.isHiddenName(name) {
 		return fuse.EINVAL

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"path"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -25,11 +28,35 @@ const (
 	maxMissingNameCount         = 32768
 )
 
-// missingNameCache controls the kernel's negative entries. fileSystem.mutex guards it.
+// expiryProbeTimeout bounds the delay of a start by probeExpiry, which an automount can block. The probe then ends later.
+const expiryProbeTimeout = time.Second
+
+// missingNameCache controls the kernel's negative entries. fileSystem.mutex guards its records.
 type missingNameCache struct {
 	fs          *fileSystem
 	byDirectory map[*node]*missingNames
 	nameCount   int
+	// canExpire is the result of probeExpiry.
+	canExpire atomic.Bool
+}
+
+// expiryProbeName is valid for the kernel, and too long for a source.
+var expiryProbeName = strings.Repeat("\x02", unix.NAME_MAX+1)
+
+// probeExpiry finds out whether a notification expires a negative entry. Before Linux 6.2 it could only drop an entry, and so
+// would detach a file that has since been created. Linux 6.19 to 7.1 reports ENOENT, as if there were no entry.
+func (c *missingNameCache) probeExpiry() {
+	fs := c.fs
+	call := startBackgroundCall(func() {
+		fs.runOwnRequests(nil, func() {
+			_ = readCachedStat(unix.AT_FDCWD, path.Join(fs.mountpoint, expiryProbeName), new(unix.Statx_t)) // It always fails.
+			c.canExpire.Store(fs.entries.canExpire.Load() && fs.kernel.ExpireEntry(fs.root.id, expiryProbeName) == nil)
+		})
+	})
+	select {
+	case <-call.finished:
+	case <-time.After(expiryProbeTimeout):
+	}
 }
 
 // missingNames records the negative entries that the kernel may have in one directory.
@@ -41,8 +68,7 @@ type missingNames struct {
 // cacheName reports whether it has made out a cacheable negative entry. The caller has pinned the meta lock of the parent.
 func (c *missingNameCache) cacheName(from caller, name entryName, out *fuse.EntryOut) (isCached bool) {
 	fs, directory := c.fs, name.parent
-	// A notification without this capability would detach a file that has since been created under the name.
-	if !fs.entries.canExpire.Load() || from.threadID == 0 || fs.moves.isOwnThread(from.threadID) {
+	if !c.canExpire.Load() || from.threadID == 0 || fs.moves.isOwnThread(from.threadID) {
 		return false
 	}
 	fs.mutex.Lock()

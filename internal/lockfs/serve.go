@@ -116,6 +116,7 @@ func Serve(ctx context.Context, options Options) error {
 	go fs.renewGuardDeadline()
 	go fs.dumpStateOnSignals(options.DumpSignals)
 	fs.probeFileBarrier()
+	fs.missing.probeExpiry()
 	if fs.handover.listener != nil {
 		go fs.handover.acceptSuccessors()
 	}

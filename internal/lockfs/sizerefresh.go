@@ -188,6 +188,12 @@ func (fs *fileSystem) runOwnRequests(refresh *sizeRefresh, call func()) {
 	})
 }
 
+// isOwnRequest reports whether the thread is in runOwnRequests.
+func (fs *fileSystem) isOwnRequest(threadID uint32) bool {
+	_, isOwn := fs.ownThreads.Load(threadID)
+	return isOwn
+}
+
 // waitForRefreshes precedes a growth of the file. It needs the write lock, and gives up if the refreshes may wait for a
 // request that needs another grant.
 func (fs *fileSystem) waitForRefreshes(target *node) {

@@ -31,7 +31,7 @@ func (fs *fileSystem) readExtendedAttributes(
 func (fs *fileSystem) GetXAttr(
 	cancel <-chan struct{}, header *fuse.InHeader, name string, value []byte,
 ) (uint32, fuse.Status) {
-	if _, isOwn := fs.ownThreads.Load(header.Pid); isOwn {
+	if fs.isOwnRequest(header.Pid) {
 		return 0, fuse.EACCES // The kernel does not cache this, and a capability overrides it.
 	}
 	if key, isVirtual := strings.CutPrefix(name, virtualAttributePrefix); isVirtual {
