@@ -55,6 +55,8 @@ type NodeStatus struct {
 	Site string `json:"site,omitempty"`
 	// Version is that of the daemon's program, or empty if it is unknown.
 	Version string `json:"version,omitempty"`
+	// KeyIDs identifies the daemon's two cluster keys during a rotation, the one that it signs with first. Otherwise it is empty.
+	KeyIDs  string `json:"key_ids,omitempty"`
 	IsVoter bool   `json:"voter"`
 	// CapBytes is the limit of the lock memory.
 	CapBytes int64 `json:"cap_bytes"`

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -140,6 +141,23 @@ func TestNormalizeAddress(t *testing.T) {
 		if actual, err := NormalizeAddress(address); actual != expected || (err != nil) != (expected == "") {
 			t.Errorf("NormalizeAddress(%q) = %q, %v; expected %q", address, actual, err, expected)
 		}
+	}
+}
+
+func TestKeyringFile(t *testing.T) {
+	path, keys := filepath.Join(t.TempDir(), KeyFileName), Keyring{NewKey(), NewKey()}
+	for format, isValid := range map[string]bool{
+		"%x\n%x": true, "\ufeff%X\r\n\r\n\ufeff%x\r\n": true, "%x%x\n": false, "%x\n%.20x\n": false, "%x\n%x\n%[1]x\n": false,
+	} {
+		if err := os.WriteFile(path, fmt.Appendf(nil, format, keys[0][:], keys[1][:]), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if actual, err := ReadKeyring(path); (err == nil) != isValid || isValid && !slices.Equal(actual, keys) {
+			t.Errorf("ReadKeyring of %q returned %d keys and %v", format, len(actual), err)
+		}
+	}
+	if text := fmt.Sprintf("%v", keys); text != "[(cluster key) (cluster key)]" {
+		t.Errorf("a formatted keyring is %q", text)
 	}
 }
 

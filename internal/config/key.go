@@ -30,28 +30,77 @@ func (k Key) GetClusterID() string {
 func (Key) Format(state fmt.State, _ rune) { _, _ = io.WriteString(state, "(cluster key)") }
 
 // Write stores the key in a new file that only its owner can read.
-func (k Key) Write(path string) error {
+func (k Key) Write(path string) error { return Keyring{k}.Write(path) }
+
+// maxKeyCount keys are in use during a rotation.
+const maxKeyCount = 2
+
+// Keyring is the content of a key file. A node authenticates itself and encrypts with the first key, and accepts all.
+type Keyring []Key
+
+// ListOtherKeys returns the keys that the node only accepts.
+func (r Keyring) ListOtherKeys() (keys [][]byte) {
+	for _, key := range r[1:] {
+		keys = append(keys, key[:])
+	}
+	return keys
+}
+
+// FormatIDs returns a public prefix of each key's ID, separated by commas. It is empty for a single key.
+func (r Keyring) FormatIDs() string {
+	const prefixLength = 8
+	if len(r) == 1 {
+		return ""
+	}
+	var ids []string
+	for _, key := range r {
+		ids = append(ids, key.GetClusterID()[:prefixLength])
+	}
+	return strings.Join(ids, ",")
+}
+
+// Write stores the keys in a new file that only its owner can read.
+func (r Keyring) Write(path string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteString(hex.EncodeToString(k[:]) + "\n")
+	var content []byte
+	for _, key := range r {
+		content = append(hex.AppendEncode(content, key[:]), '\n')
+	}
+	_, err = file.Write(content)
 	return errors.Join(err, file.Close())
 }
 
-// ReadKey reads the key at path. It refuses a file that every user can access.
+// ReadKey returns the first key of ReadKeyring.
 func ReadKey(path string) (Key, error) {
+	keys, err := ReadKeyring(path)
+	if err != nil {
+		return Key{}, err
+	}
+	return keys[0], nil
+}
+
+// ReadKeyring reads the keys at path, one on each line. It refuses a file that every user can access.
+func ReadKeyring(path string) (keys Keyring, err error) {
 	content, mode, err := readSmallFile(path)
 	if err != nil {
-		return Key{}, fmt.Errorf("read the cluster key: %w", err)
+		return nil, fmt.Errorf("read the cluster key: %w", err)
 	}
 	if mode.Perm()&0o007 != 0 {
-		return Key{}, fmt.Errorf("cluster key %s has mode %04o, which gives every user access: run chmod 600 on it",
+		return nil, fmt.Errorf("cluster key %s has mode %04o, which gives every user access: run chmod 600 on it",
 			path, mode.Perm())
 	}
-	decoded, err := hex.DecodeString(strings.Trim(string(content), "\ufeff \t\r\n"))
-	if err != nil || len(decoded) != len(Key{}) {
-		return Key{}, fmt.Errorf("cluster key %s is invalid: expected %d hexadecimal digits", path, 2*len(Key{}))
+	lines := strings.Fields(strings.ReplaceAll(string(content), "\ufeff", " "))
+	for _, line := range lines {
+		if decoded, err := hex.DecodeString(line); err == nil && len(decoded) == len(Key{}) {
+			keys = append(keys, Key(decoded))
+		}
 	}
-	return Key(decoded), nil
+	if len(keys) != len(lines) || len(keys) == 0 || len(keys) > maxKeyCount {
+		return nil, fmt.Errorf("cluster key %s is invalid: expected a line of %d hexadecimal digits, or %d such lines during a rotation",
+			path, 2*len(Key{}), maxKeyCount)
+	}
+	return keys, nil
 }

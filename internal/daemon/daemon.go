@@ -58,6 +58,8 @@ type Daemon struct {
 	startTime            time.Time
 	access               accessPolicy
 	isRestartable        bool
+	// keyIDs is config.Keyring.FormatIDs.
+	keyIDs string
 
 	loop          *eventloop.Loop
 	transport     *transport.Transport
@@ -212,10 +214,11 @@ func CheckConfig(settings *config.Config) error {
 }
 
 func (d *Daemon) openResources() (err error) {
-	key, err := config.ReadKey(d.config.KeyFile)
+	keys, err := config.ReadKeyring(d.config.KeyFile)
 	if err != nil {
 		return err
 	}
+	d.keyIDs = keys.FormatIDs()
 	if d.access, err = newAccessPolicy(d.config.Socket); err != nil {
 		return err
 	}
@@ -240,7 +243,8 @@ func (d *Daemon) openResources() (err error) {
 	}
 
 	d.transport, err = transport.Listen(transport.Options{
-		ClusterKey:       key[:],
+		ClusterKey:       keys[0][:],
+		OtherKeys:        keys.ListOtherKeys(),
 		ListenAddress:    d.config.GetListenAddress(),
 		AddressOverrides: d.config.AddressOverrides,
 		HostCachePath:    d.config.Socket.Path + ".hosts",
@@ -290,7 +294,7 @@ func (d *Daemon) openResources() (err error) {
 		return err
 	}
 	// Last, because a node that joins and then fails to start has to be fenced.
-	if err := d.startMembership(key); err != nil {
+	if err := d.startMembership(keys); err != nil {
 		return err
 	}
 	d.transport.Serve(map[transport.Channel]transport.Handler{

@@ -30,7 +30,7 @@ const minFreeBytes = 256 << 10
 // the key, the paths, the users, the groups and the fence configuration. If the node's daemon
 // runs, it also checks that this program could take its place in the cluster.
 func CheckHost(ctx context.Context, settings *config.Config, logger *slog.Logger) error {
-	key, err := config.ReadKey(settings.KeyFile)
+	keys, err := config.ReadKeyring(settings.KeyFile)
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func CheckHost(ctx context.Context, settings *config.Config, logger *slog.Logger
 	if err := fence.CheckOwnPower(ctx, prepared, settings.GetFenceTarget(), logger); err != nil {
 		return err
 	}
-	return checkRunningDaemon(ctx, settings, key, logger)
+	return checkRunningDaemon(ctx, settings, keys, logger)
 }
 
 // warnAboutQuorumFile is no error, since a node that cannot use the file is still a member.
@@ -80,7 +80,7 @@ func warnAboutQuorumFile(ctx context.Context, settings *config.Config, logger *s
 
 // checkRunningDaemon makes a peer's handshake with the daemon on the node's socket, if there is one.
 // The other members accept the same key and peer protocol versions as that daemon.
-func checkRunningDaemon(ctx context.Context, settings *config.Config, key config.Key, logger *slog.Logger) error {
+func checkRunningDaemon(ctx context.Context, settings *config.Config, keys config.Keyring, logger *slog.Logger) error {
 	ctx, cancel := context.WithTimeout(ctx, remoteAnswerTimeout)
 	defer cancel()
 	socket, err := unixsocket.Dial(ctx, settings.Socket.Path)
@@ -97,18 +97,38 @@ func checkRunningDaemon(ctx context.Context, settings *config.Config, key config
 		return nil
 	}
 	peer, err := transport.Listen(transport.Options{
-		ClusterKey: key[:], ListenAddress: net.JoinHostPort(host, "0"), AcknowledgeTimeout: remoteAnswerTimeout, Logger: logger,
+		ClusterKey: keys[0][:], OtherKeys: keys.ListOtherKeys(),
+		ListenAddress: net.JoinHostPort(host, "0"), AcknowledgeTimeout: remoteAnswerTimeout, Logger: logger,
 	})
 	if err != nil {
 		return err
 	}
 	defer peer.Close()
 	conn, err := peer.Dial(ctx, settings.GetListenAddress(), transport.ChannelAdmin)
+	if err == nil {
+		defer conn.Close()
+		if len(keys) > 1 { // The daemon's key may be the other one. It refuses ours only after the dial has returned.
+			err = confirmAcceptance(conn)
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("this program and configuration could not join the cluster of the running daemon, "+
 			"so a restart would lose the node's locks: %w", err)
 	}
-	return conn.Close()
+	return nil
+}
+
+// confirmAcceptance returns an error unless the daemon at the other end of conn answers a query.
+func confirmAcceptance(conn *transport.Conn) error {
+	_ = conn.SetDeadline(time.Now().Add(remoteAnswerTimeout)) // The transfers then fail too.
+	_, err := conn.Write([]byte{statusQuery})
+	if err == nil {
+		_, err = conn.Read(make([]byte, 1))
+	}
+	if err != nil {
+		return fmt.Errorf("it does not accept the first key of key_file, or does not answer: %w", err)
+	}
+	return nil
 }
 
 // queryClientVersion returns the protocol version that the daemon on socket chooses, or zero.

@@ -16,14 +16,15 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-func (d *Daemon) startMembership(key config.Key) (err error) {
+func (d *Daemon) startMembership(keys config.Keyring) (err error) {
 	var listReplaceable func() []uint64
 	if d.isRestartable {
 		listReplaceable = d.registry.ListReplaceableIncarnations
 	}
 	d.runner, err = runner.Start(runner.Options{
 		Config: membership.Config{
-			ClusterID:                   key.GetClusterID(),
+			ClusterID:                   keys[0].GetClusterID(),
+			KeyIDs:                      d.keyIDs,
 			Node:                        d.config.Node,
 			IsNodeAutomatic:             d.config.IsNodeAutomatic,
 			Name:                        d.config.Name,
@@ -51,7 +52,8 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 		},
 		DataDirectory:       d.config.DataDirectory,
 		QuorumFile:          d.config.QuorumFile,
-		ClusterKey:          key[:],
+		ClusterKey:          keys[0][:],
+		OtherKeys:           keys.ListOtherKeys(),
 		Transport:           d.transport,
 		OnView:              func(next *view.View) { d.post(func() { d.applyView(next) }) },
 		OnLease:             d.postLease,

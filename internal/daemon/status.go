@@ -35,7 +35,7 @@ func (d *Daemon) GetNodeStatus() (wire.NodeStatus, error) {
 	local := d.runner.GetOwnStatus()
 	status := wire.NodeStatus{
 		Node: d.getNode(), Name: d.config.Name, Address: d.config.Address, Incarnation: d.incarnation,
-		Role: d.config.Role.String(), Rack: d.config.Rack, Site: d.config.Site, Version: d.version,
+		Role: d.config.Role.String(), Rack: d.config.Rack, Site: d.config.Site, Version: d.version, KeyIDs: d.keyIDs,
 		IsVoter: local.IsVoter, CapBytes: d.capBytes.Load(), Error: local.WaitReason,
 		Process: readProcessStatus(d.startTime),
 	}

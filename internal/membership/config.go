@@ -37,6 +37,8 @@ type Config struct {
 	Name            string
 	// Release is the version of the program, for display.
 	Release string
+	// KeyIDs identifies the node's cluster keys during a rotation, for display.
+	KeyIDs string
 	// Role, Rack and Site are those of view.Member.
 	Role       view.Role
 	Rack, Site string
@@ -160,7 +162,8 @@ func (c *Config) Validate() error {
 
 func (c *Config) newJoinRequest() *joinRequest {
 	return &joinRequest{
-		IsNodeAutomatic: c.IsNodeAutomatic, Name: c.Name, Release: c.Release, Rack: c.Rack, Site: c.Site, CapBytes: c.CapBytes, FailureTimeout: c.FailureTimeout, Fence: c.Fence,
+		IsNodeAutomatic: c.IsNodeAutomatic, Name: c.Name, Release: c.Release, KeyIDs: c.KeyIDs,
+		Rack: c.Rack, Site: c.Site, CapBytes: c.CapBytes, FailureTimeout: c.FailureTimeout, Fence: c.Fence,
 	}
 }
 

@@ -18,8 +18,8 @@ func TestVotersStoreNoFencePassword(t *testing.T) {
 	file, err := store.OpenFile(directory)
 	requireNoError(t, err)
 	defer func() { requireNoError(t, file.Close()) }()
-	loadWithKey := func(key string) *store.State {
-		file.SetClusterKey([]byte(key))
+	loadWithKey := func(key string, otherKeys ...[]byte) *store.State {
+		file.SetClusterKey([]byte(key), otherKeys...)
 		loaded, err := file.Load()
 		requireNoError(t, err)
 		return loaded
@@ -44,6 +44,9 @@ func TestVotersStoreNoFencePassword(t *testing.T) {
 		}
 		if actual := codec.EncodeJSON(loadWithKey("first")); !bytes.Equal(actual, expected) {
 			t.Fatalf("loaded %s, expected %s", actual, expected)
+		}
+		if actual := codec.EncodeJSON(loadWithKey("second", []byte("first"))); !bytes.Equal(actual, expected) {
+			t.Fatalf("loaded %s during a rotation, expected %s", actual, expected)
 		}
 	}
 	err = fence.RunAgents(t.Context(), *sealed.Log.State.Members[0].Fence, fence.Target{})

@@ -245,6 +245,7 @@ func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
 			Address: join.From.Address, CapBytes: join.Join.CapBytes, Role: join.Role, Rack: join.Join.Rack, Site: join.Join.Site,
 		},
 		FailureTimeout: join.Join.FailureTimeout, JoinVersion: d.Version, Fence: &join.Join.Fence,
-		Release: join.Join.Release, IsReplaceable: join.Join.IsReplaceable, QuickRestartCount: c.countQuickRestarts(join.From.Node),
+		Release: join.Join.Release, KeyIDs: join.Join.KeyIDs,
+		IsReplaceable: join.Join.IsReplaceable, QuickRestartCount: c.countQuickRestarts(join.From.Node),
 	})
 }

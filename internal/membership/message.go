@@ -144,6 +144,7 @@ type probe struct {
 type joinRequest struct {
 	Name           string        `json:"name"`
 	Release        string        `json:"release,omitempty"`
+	KeyIDs         string        `json:"key_ids,omitempty"`
 	Rack           string        `json:"rack,omitempty"`
 	Site           string        `json:"site,omitempty"`
 	CapBytes       int64         `json:"cap_bytes"`
@@ -328,7 +329,8 @@ func (j *joinRequest) Validate() error {
 	case j.SavedEpoch >= view.MaxEpoch:
 		return fmt.Errorf("saved epoch %d is not below %d", j.SavedEpoch, view.MaxEpoch)
 	}
-	return errors.Join(checkLabel("name", j.Name), checkLabel("release", j.Release), checkLabel("rack", j.Rack), checkLabel("site", j.Site), j.Fence.Validate(), j.Fence.CheckLength())
+	return errors.Join(checkLabel("name", j.Name), checkLabel("release", j.Release), checkLabel("key IDs", j.KeyIDs),
+		checkLabel("rack", j.Rack), checkLabel("site", j.Site), j.Fence.Validate(), j.Fence.CheckLength())
 }
 
 func (u *update) Validate() error {

@@ -92,8 +92,8 @@ func (m *Machine) newStatus(s *replicated.State, c *coordinator) Status {
 	status := m.newStatusHeader(s, c)
 	for member := range s.AllRecords() {
 		node := wire.NodeStatus{
-			Version: member.Release,
-			Node:    member.Node, Name: member.Name, Address: member.Address, Incarnation: member.Incarnation,
+			Version: member.Release, KeyIDs: member.KeyIDs,
+			Node: member.Node, Name: member.Name, Address: member.Address, Incarnation: member.Incarnation,
 			State: wire.NodeActive, IsVoter: slices.Contains(status.Voters, member.Node), CapBytes: member.CapBytes,
 			Role: member.Role.String(), Rack: member.Rack, Site: member.Site,
 		}

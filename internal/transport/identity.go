@@ -9,20 +9,25 @@ import (
 	"crypto/x509"
 	"errors"
 	"math/big"
+	"slices"
 )
 
 // ErrWrongKey reports a peer that does not have this cluster's key.
 var ErrWrongKey = errors.New("the peer does not have this cluster's key")
 
 // newTLSConfig returns the settings of both ends of a connection. Every node
-// derives the same signing key from clusterKey and accepts only that key, so
-// there is no certificate authority and no dependence on the wall clock.
-func newTLSConfig(clusterKey []byte) (*tls.Config, error) {
-	seed, err := hkdf.Key(sha256.New, clusterKey, nil, "loftlock peer identity", ed25519.SeedSize)
-	if err != nil {
-		return nil, err
+// derives the same signing key from clusterKey and accepts only that key and those from otherKeys,
+// so there is no certificate authority and no dependence on the wall clock.
+func newTLSConfig(clusterKey []byte, otherKeys ...[]byte) (*tls.Config, error) {
+	var signingKeys []ed25519.PrivateKey
+	for _, key := range append([][]byte{clusterKey}, otherKeys...) {
+		seed, err := hkdf.Key(sha256.New, key, nil, "loftlock peer identity", ed25519.SeedSize)
+		if err != nil {
+			return nil, err
+		}
+		signingKeys = append(signingKeys, ed25519.NewKeyFromSeed(seed))
 	}
-	privateKey := ed25519.NewKeyFromSeed(seed)
+	privateKey := signingKeys[0]
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
 	if err != nil {
@@ -37,7 +42,7 @@ func newTLSConfig(clusterKey []byte) (*tls.Config, error) {
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if len(state.PeerCertificates) > 0 {
 				if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok &&
-					key.Equal(privateKey.Public()) {
+					slices.ContainsFunc(signingKeys, func(accepted ed25519.PrivateKey) bool { return key.Equal(accepted.Public()) }) {
 					return nil
 				}
 			}

@@ -49,6 +49,8 @@ const (
 // Options configures a Transport.
 type Options struct {
 	ClusterKey []byte
+	// OtherKeys are accepted from peers too, during a rotation of the key.
+	OtherKeys [][]byte
 	// ListenAddress is bound. If its host is a specific IP address, that is also
 	// the source of outgoing connections.
 	ListenAddress string
@@ -91,7 +93,7 @@ type Transport struct {
 
 // Listen binds the port. Connections wait until Serve is called.
 func Listen(options Options) (*Transport, error) {
-	tlsConfig, err := newTLSConfig(options.ClusterKey)
+	tlsConfig, err := newTLSConfig(options.ClusterKey, options.OtherKeys...)
 	if err != nil {
 		return nil, fmt.Errorf("derive the TLS identity: %w", err)
 	}

@@ -54,7 +54,9 @@ type NodeStatus struct {
 	Rack string `json:"rack,omitempty"`
 	Site string `json:"site,omitempty"`
 	// Version is that of the daemon's program, or empty if it is unknown.
-	Version  string `json:"version,omitempty"`
+	Version string `json:"version,omitempty"`
+	// KeyIDs identifies the daemon's two cluster keys during a rotation, the one that it signs with first. Otherwise it is empty.
+	KeyIDs   string `json:"key_ids,omitempty"`
 	IsVoter  bool   `json:"voter"`
 	CapBytes int64  `json:"cap_bytes"`
 

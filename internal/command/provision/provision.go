@@ -102,7 +102,7 @@ func Create(directory string, nodeSpecifiers []string, options Options) ([]Node,
 	if err := template.WriteTemplate(filepath.Join(directory, TemplateFileName)); err != nil {
 		return nil, err
 	}
-	return nodes, writeNodes(nodes, key, bootstrap)
+	return nodes, writeNodes(nodes, config.Keyring{key}, bootstrap)
 }
 
 // Add writes the files of further nodes into the directory that Create filled.
@@ -119,7 +119,7 @@ func Add(directory string, nodeSpecifiers []string) ([]Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := config.ReadKey(filepath.Join(directory, config.KeyFileName))
+	keys, err := config.ReadKeyring(filepath.Join(directory, config.KeyFileName))
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +149,7 @@ func Add(directory string, nodeSpecifiers []string) ([]Node, error) {
 	if err := recordLastNumber(filepath.Join(directory, TemplateFileName), lastNumber+uint32(len(nodes))); err != nil {
 		return nil, err
 	}
-	return nodes, writeNodes(nodes, key, membership.BootstrapConfig{})
+	return nodes, writeNodes(nodes, keys, membership.BootstrapConfig{})
 }
 
 func checkClusterShape(voterCount, groupDigits int) error {
@@ -212,12 +212,12 @@ func newNodeConfig(template *config.Config, number uint32, specifier string) (*c
 	return &settings, nil
 }
 
-func writeNodes(nodes []Node, key config.Key, bootstrap membership.BootstrapConfig) error {
+func writeNodes(nodes []Node, keys config.Keyring, bootstrap membership.BootstrapConfig) error {
 	for _, node := range nodes {
 		if err := os.Mkdir(node.Directory, 0o700); err != nil {
 			return err
 		}
-		if err := key.Write(filepath.Join(node.Directory, config.KeyFileName)); err != nil {
+		if err := keys.Write(filepath.Join(node.Directory, config.KeyFileName)); err != nil {
 			return err
 		}
 		if err := node.Config.Write(filepath.Join(node.Directory, config.FileName)); err != nil {

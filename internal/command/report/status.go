@@ -21,6 +21,7 @@ var optionalColumns = []optionalColumn{
 	{"RACK", func(node *loftlock.NodeStatus) string { return node.Rack }},
 	{"SITE", func(node *loftlock.NodeStatus) string { return node.Site }},
 	{"VERSION", func(node *loftlock.NodeStatus) string { return node.Version }},
+	{"KEYS", func(node *loftlock.NodeStatus) string { return node.KeyIDs }},
 }
 
 // FormatStatus returns the report of `loftlock status`.

@@ -53,6 +53,8 @@ type Record struct {
 	Stage          stage         `json:"stage,omitempty"`
 	// Release is the version of the member's program, for display.
 	Release string `json:"release,omitempty"`
+	// KeyIDs identifies the member's cluster keys during a rotation, for display.
+	KeyIDs string `json:"key_ids,omitempty"`
 	// IsIdle says that the member holds no lock and accepts no lease; see shutdown.go.
 	IsIdle bool `json:"idle,omitempty"`
 	// IsReplaceable says that the daemon can have a successor, for which the coordinator waits after its exit.

@@ -40,8 +40,9 @@ type Options struct {
 	Storage       store.Storage
 	// QuorumFile is the path of the voters' record on the shared storage, or empty.
 	QuorumFile string
-	// ClusterKey protects the fence credentials in that file.
+	// ClusterKey protects the fence credentials in that file. OtherKeys may have protected them before.
 	ClusterKey []byte
+	OtherKeys  [][]byte
 	// Now is a monotonic clock that counts suspend time. The default is boottime.Now.
 	Now func() time.Duration
 	// Transport must pass the connections of transport.ChannelMembership to HandleConnection.
@@ -102,7 +103,7 @@ func Start(config Options) (*Runner, error) {
 		if err != nil {
 			return nil, err
 		}
-		storage.SetClusterKey(config.ClusterKey)
+		storage.SetClusterKey(config.ClusterKey, config.OtherKeys...)
 		config.Storage = storage
 	}
 	r := &Runner{

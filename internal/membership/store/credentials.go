@@ -15,15 +15,33 @@ import (
 )
 
 // SetClusterKey has Save encrypt the members' fence credentials, and Load decrypt them. It must precede both.
-// Without it they pass through as they are.
-func (s *File) SetClusterKey(clusterKey []byte) {
+// Without it they pass through as they are. Load also tries otherKeys.
+func (s *File) SetClusterKey(clusterKey []byte, otherKeys ...[]byte) {
+	s.credentialCipher, s.otherCiphers = newCredentialCipher(clusterKey), nil
+	for _, key := range otherKeys {
+		s.otherCiphers = append(s.otherCiphers, newCredentialCipher(key))
+	}
+}
+
+// unsealCredentials decrypts the credentials of device with primary, or else with one of the other keys.
+func (s *File) unsealCredentials(device fence.Device, primary cipher.AEAD) (fence.Device, bool) {
+	for _, aead := range append([]cipher.AEAD{primary}, s.otherCiphers...) {
+		if unsealed, hasChanged := device.UnsealCredentials(aead); hasChanged {
+			return unsealed, true
+		}
+	}
+	return device, false
+}
+
+func newCredentialCipher(clusterKey []byte) cipher.AEAD {
 	const keyLength = 32
 	key, err := hkdf.Key(sha256.New, clusterKey, nil, "loftlock fence credentials", keyLength)
 	requireSuccess(err)
 	block, err := aes.NewCipher(key)
 	requireSuccess(err)
-	s.credentialCipher, err = cipher.NewGCMWithRandomNonce(block)
+	aead, err := cipher.NewGCMWithRandomNonce(block)
 	requireSuccess(err)
+	return aead
 }
 
 // convertDevices returns stored with the result of convert for each device in its log.

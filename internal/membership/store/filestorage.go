@@ -73,6 +73,7 @@ type File struct {
 	version stateVersion
 	// credentialCipher is nil without SetClusterKey.
 	credentialCipher cipher.AEAD
+	otherCiphers     []cipher.AEAD
 }
 
 // OpenFile creates dataDirectory if necessary, and locks it.
@@ -131,7 +132,7 @@ func (s *File) Load() (*State, error) {
 	})
 	switch {
 	case err == nil || errors.Is(err, fs.ErrNotExist):
-		return s.convertDevices(stored, fence.Device.UnsealCredentials), nil
+		return s.convertDevices(stored, s.unsealCredentials), nil
 	case errors.Is(err, bolterrors.ErrTimeout):
 		err = errInUse
 	case indicatesDamage(err):
