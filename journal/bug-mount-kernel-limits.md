@@ -28,8 +28,15 @@ An error would have to fail each lock of such a caller during any resize.
 in 1,000 rounds of the random test's `copies` on overloaded cores, the failed reads fell from 19 to 4, and the rounds with `EIO` from 6 to 1. It was [replaced by nice -20](bug-refresh-stalls-processor.md).
 A [further lock](bug-read-fails-beside-truncation.md) then fixed all but the case that the test now shows.
 
-**One old load after `fallocate`** (mount-data.md, "Mappings") has still no known cause. `fuse_file_fallocate` truncates the range in the page cache before it returns, and
-`TestFileData/MappingAndSystemCalls` stays strict. `LoadBesideUnmapping` widens the suspected window with a mapping of 32 MiB. It has **never shown** the old load.
+**An old load after a write** (mount-data.md, "Mappings") comes from the TLB. At a load average near 350, 20,000 rounds of `MappingAndSystemCalls` showed it three times,
+each with a correct `pread`. In a further case `/proc/self/pagemap` showed no page table entry, a second load still gave the old bytes, and a flush of the process's TLB gave the new ones.
+
+From reading, a `stat` that sees a new modification time unmaps the file's pages before it locks them, and flushes the TLB afterwards. If it is preempted in between, the mount's invalidation
+finds the page unmapped, and drops it without a flush. No notification forces one. A write could wait for each thread that has had attributes, but that takes up to 30 ms
+beside a process that keeps calling `stat`, so it was not built.
+
+The strict test and the model test now flush their own TLB before a load, which changes neither the page tables nor the page cache. `LoadBesideUnmapping` is the same test without that flush.
+An earlier form of it, with a mapping of 32 MiB beside `mmap`, never showed the old load.
 
 **Further options.** None of these was built, and none is a proof that no fix exists.
 

@@ -29,7 +29,7 @@ func TestKernelLimit(t *testing.T) {
 		"IOUringReadWithoutEntry":     {knownissue.AllowFailure, "the equality of copy", testIOUringReadWithoutEntry},
 		"Syncfs":                      {knownissue.AllowFailure, "dirty pages after syncfs", testSyncfs},
 		"IOUringNoAppendWithoutEntry": {knownissue.ExpectFailure, "oldnew", func(f *fixture) { f.writeWithoutAppend("io_uring_erased", f.mounts[1]) }},
-		"LoadBesideUnmapping":         {knownissue.AllowFailure, "the load after the write", func(f *fixture) { f.runMappedIOCheck("load_beside_unmapping") }},
+		"LoadBesideUnmapping":         {knownissue.AllowFailure, `\[load, pread, load\] after`, testLoadBesideUnmapping},
 		"StatBesideUpdateOfFile":      {knownissue.AllowFailure, "the change time is", testStatBesideUpdateOfFile},
 		"IOUringAppendWithoutEntry":   {knownissue.ExpectFailure, "the content is", testIOUringAppendWithoutEntry},
 		"OffsetAfterAppend":           {knownissue.ExpectFailure, "the offset is 6", testOffsetAfterAppend},
@@ -67,6 +67,8 @@ func testIOUringReadWithoutEntry(f *fixture) {
 	f.skipWithoutIOUring()
 	f.runMappedIOCheck("io_uring_erased_read_beside_mmap")
 }
+
+func testLoadBesideUnmapping(f *fixture) { f.runMappingCheck("system_calls_with_old_tlb") }
 
 func testSyncfs(f *fixture) {
 	f.writeFile(f.mounts[0].getPath("file"), "content")

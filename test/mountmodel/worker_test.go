@@ -403,10 +403,24 @@ func (w *worker) accessMapping(c *call) (err error) {
 	}
 	if c.Kind == callMappedStore {
 		block[0] = c.Value
-	} else {
-		c.Result.Blocks = []byte{block[0]}
+		return nil
 	}
+	if err := flushTLB(); err != nil {
+		return err
+	}
+	c.Result.Blocks = []byte{block[0]}
 	return nil
+}
+
+// flushTLB excludes the known issue of a load through a translation that a preempted thread has yet to flush. Linux flushes all of
+// a process's translations when it unmaps this many pages.
+func flushTLB() error {
+	scratch, err := unix.Mmap(-1, 0, 256*os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return err
+	}
+	scratch[0], scratch[len(scratch)-1] = 1, 1
+	return unix.Munmap(scratch)
 }
 
 // readValue fills the one byte of buffer with value, from the private file.

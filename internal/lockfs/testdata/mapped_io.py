@@ -401,32 +401,6 @@ def check_size_after_read() -> None:
     expect_cached_end(read_to_end)
 
 
-def check_load_beside_unmapping() -> None:
-    """Each mmap unmaps all pages of the file, and flushes the TLB only at the end."""
-    descriptor = create_file(32 << 20)
-    pages, requested = mmap.mmap(descriptor, 0), mmap.mmap(-1, 1)
-
-    def map_on_request() -> None:
-        if requested[0] == 1:
-            requested[0] = 2
-            mmap.mmap(descriptor, 1).close()
-            requested[0] = 0
-
-    deadline, index = time.monotonic() + 5, 0
-    with repeat_in_child(map_on_request):
-        while time.monotonic() < deadline:
-            index += 1
-            pages[::-PAGE_BYTES]
-            requested[0] = 1
-            while requested[0] == 1:
-                pages[0]
-            os.pwrite(descriptor, b"%8d" % index, 0)
-            expect_equal("the load after the write", pages[:8], b"%8d" % index)
-            while requested[0]:
-                time.sleep(0.001)
-            os.fstat(descriptor)
-
-
 def get_free_bytes() -> int:
     usage = os.statvfs(source_path.parent)
     return usage.f_bavail * usage.f_frsize

@@ -23,8 +23,23 @@ def expect_equal(subject: str, actual: object, expected: object) -> None:
         raise AssertionError(f"{subject} is {actual!r}: expected {expected!r}")
 
 
-def check_system_calls(path: str, other_path: str) -> None:
-    """A process stores to word 0 of a page, while system calls change word 1. Neither may undo the other."""
+def flush_tlb(scratch: mmap.mmap) -> None:
+    """Linux flushes all of a process's translations when it unmaps this many pages."""
+    scratch[0] = scratch[-1] = 1
+    scratch.madvise(mmap.MADV_DONTNEED)
+
+
+def check_system_calls_with_old_tlb(path: str, other_path: str) -> None:
+    check_system_calls(path, other_path, flushes_tlb=False)
+
+
+def check_system_calls(path: str, other_path: str, flushes_tlb: bool = True) -> None:
+    """A process stores to word 0 of a page, while system calls change word 1. Neither may undo the other.
+
+    A stat that drops the page can be preempted before it flushes this process's TLB, which is a
+    known issue. The flush here changes neither the page table nor the page cache.
+    """
+    scratch = mmap.mmap(-1, 256 * mmap.PAGESIZE, flags=mmap.MAP_PRIVATE)
     descriptor = os.open(path, os.O_CREAT | os.O_RDWR)
     write_only = os.open(path, os.O_WRONLY)
     appender = os.open(path, os.O_RDWR | os.O_APPEND)
@@ -48,6 +63,8 @@ def check_system_calls(path: str, other_path: str) -> None:
         os._exit(0)
 
     def expect_word(call: str, expected: bytes) -> None:
+        if flushes_tlb:
+            flush_tlb(scratch)
         actual = [page[8:16], os.pread(descriptor, 8, 8), page[8:16]]
         expect_equal(f"[load, pread, load] after {call}", actual, [expected] * 3)
 
