@@ -2,7 +2,7 @@
 
 ## Problem
 
-Outside a mount, a rename or a new symbolic link can put one file under two exclusive locks. Both locks were valid before a system call that
+A rename or a new symbolic link can put one file under two exclusive locks. Both locks were valid before a system call that
 no Loftlock process can refuse, so only detection remains. It must not fail the usual jobs: saving through a temporary file, and moving a finished file away.
 
 ## Options
@@ -22,7 +22,7 @@ that its pinned file has moved. So the first to release finds the other.
 A caller that arrives after the rename holds the new path while it waits for the inode, and one between two names holds it for a round trip.
 The check removes the inode's waiters, and requires the same grant in two listings 100 ms apart.
 
-The walk stops at a Loftlock mount, whose lookups wait while the daemon restarts. The listings have 1 s in all.
+The walk of `Valid` stops at a Loftlock mount, whose lookups wait while the daemon restarts. The release enters it, for at most 500 ms. The listings have 1 s in all.
 
 ## Cost
 

@@ -56,7 +56,7 @@ func Acquire(
 		state := readDirectoryState(resolution.directory)
 		lock.flushers = append(lock.flushers, func() error { return resolution.publishEntry(state) })
 	}
-	lock.startWatch(file.Path)
+	lock.startWatch(ctx, file.Path)
 	return lock, nil
 }
 
@@ -239,6 +239,7 @@ func (l *Lock) modifyValues(modify func(*loftlock.Lock) error) error {
 // Unlock writes the file's cached changes to a network file system, and then
 // releases the lock like [loftlock.Lock.Unlock], even if writing has failed.
 // Its error includes that of [Lock.CheckPath], unless a writer's path is itself a link whose new target has no other holder.
+// Unlike CheckPath, it also looks inside Loftlock mounts, for at most 500 ms.
 func (l *Lock) Unlock(ctx context.Context) error {
 	var flushErr error
 	l.mutex.Lock()

@@ -1,7 +1,6 @@
 package pathlock
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +20,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 )
 
-// Outside a Loftlock mount nothing can refuse a rename or a new symbolic link, so the holder looks for their effects.
+// Nothing refuses a rename or a new symbolic link, so the holder looks for their effects.
 
 // ErrPathChanged is wrapped by the error for a lock whose path leads to a file that it has not protected throughout.
 var ErrPathChanged = errors.New("the locked path has changed")
@@ -29,17 +28,23 @@ var ErrPathChanged = errors.New("the locked path has changed")
 const (
 	// holderQueryTimeout bounds the search for another holder, so that no check waits for a daemon that restarts.
 	holderQueryTimeout = time.Second
+	// mountCheckTimeout bounds the part of a release that looks inside a Loftlock mount.
+	mountCheckTimeout = 500 * time.Millisecond
 	// A caller that is between two of its names looks like a holder. One that is still there after holderConfirmationDelay is one.
 	holderConfirmationDelay = 100 * time.Millisecond
 )
 
+// pathTrace is where a path led at the grant, as far as that is outside skippedMounts.
+type pathTrace struct {
+	// typedPath is absolute. directoryDestination is where its directory led.
+	typedPath, destination, directoryDestination string
+	skippedMounts                                []*mountinfo.Info
+}
+
 // pathWatch compares a lock's path with its state at the grant.
 type pathWatch struct {
-	// typedPath is absolute, and destination is where it led, as far as that is outside skippedMounts.
-	typedPath, destination string
-	// directoryDestination is the same for the directory of typedPath.
-	directoryDestination string
-	skippedMounts        []*mountinfo.Info
+	// Lookups on a Loftlock mount can wait for the daemon. So outer skips those mounts, and only the release uses whole.
+	outer, whole pathTrace
 
 	mutex sync.Mutex
 	// clearedNames had no other holder. Later callers conflict with the lock's own names.
@@ -51,33 +56,43 @@ type pathWatch struct {
 // heldLocks has a weak.Pointer to each Lock that is not released.
 var heldLocks sync.Map
 
-func (l *Lock) startWatch(typedPath string) {
+func (l *Lock) startWatch(ctx context.Context, typedPath string) {
 	w, r := &l.watch, l.resolution
-	w.typedPath, w.destination = typedPath, r.Path
 	if !path.IsAbs(typedPath) {
 		workingDirectory, _ := unix.Getwd() // The resolution has just used it.
-		w.typedPath = workingDirectory + "/" + typedPath
+		typedPath = workingDirectory + "/" + typedPath
 	}
-	if strings.HasPrefix(w.typedPath, "/proc/") || strings.HasPrefix(w.typedPath, "/dev/fd/") { // Such a link ends with its descriptor.
-		w.typedPath = r.Path
+	if strings.HasPrefix(typedPath, "/proc/") || strings.HasPrefix(typedPath, "/dev/fd/") { // Such a link ends with its descriptor.
+		typedPath = r.Path
 	}
+	w.whole = pathTrace{typedPath: typedPath, destination: r.Path, directoryDestination: path.Dir(r.Path)}
+	w.outer = w.whole
 	for _, mount := range r.volume.mounts {
-		if strings.HasSuffix(mount.FSType, ".loftlock") { // Its lookups can wait for the daemon. Nothing exists below this source.
-			w.skippedMounts = append(w.skippedMounts, &mountinfo.Info{Mountpoint: mount.Mountpoint, Source: os.DevNull + "/skipped"})
+		if mount.FSType == mountType { // Nothing exists below this source.
+			w.outer.skippedMounts = append(w.outer.skippedMounts, &mountinfo.Info{Mountpoint: mount.Mountpoint, Source: os.DevNull + "/skipped"})
 		}
 	}
-	if len(w.skippedMounts) > 0 {
-		w.destination = cmp.Or(w.followPath(w.typedPath), w.destination)
-	}
-	if w.directoryDestination = path.Dir(w.destination); w.destination != path.Clean(w.typedPath) {
-		w.directoryDestination = w.followDirectory()
+	if r.Path != path.Clean(typedPath) || strings.Contains(typedPath, "/..") {
+		whole, outer := w.whole, w.outer // The call may outlast ctx.
+		err := callStorage(ctx, func() error {
+			whole.directoryDestination, outer.directoryDestination = whole.followDirectory(), outer.followDirectory()
+			if len(outer.skippedMounts) > 0 {
+				outer.destination = outer.followPath(typedPath)
+			}
+			return nil
+		})
+		if err == nil {
+			w.whole, w.outer = whole, outer
+		} else {
+			w.outer.destination = ""
+		}
 	}
 	heldLocks.Store(weak.Make(l), nil)
 	runtime.AddCleanup(l, func(key weak.Pointer[Lock]) { heldLocks.Delete(key) }, weak.Make(l))
 }
 
 // followPath returns where filePath leads, or "".
-func (w *pathWatch) followPath(filePath string) string {
+func (w *pathTrace) followPath(filePath string) string {
 	components, _, err := walkPath(filePath, w.skippedMounts)
 	if err != nil {
 		return ""
@@ -85,7 +100,7 @@ func (w *pathWatch) followPath(filePath string) string {
 	return joinComponents(components)
 }
 
-func (w *pathWatch) followDirectory() string {
+func (w *pathTrace) followDirectory() string {
 	directory, _ := path.Split(strings.TrimRight(w.typedPath, "/"))
 	return w.followPath("/" + directory)
 }
@@ -105,7 +120,12 @@ func (l *Lock) checkPath(ctx context.Context, isRelease bool) error {
 	if w.err != nil || !l.locks[0].Valid() {
 		return w.err
 	}
-	err := l.findPathChange(ctx)
+	err := l.findPathChange(ctx, &w.outer)
+	if isOnMount := l.resolution.IsOnMount() || w.outer.destination != w.whole.destination; isRelease && isOnMount && err == nil {
+		limited, cancel := context.WithTimeout(ctx, mountCheckTimeout)
+		defer cancel()
+		err = l.findPathChange(limited, &w.whole)
+	}
 	if !errors.Is(err, errLinkSwitched) {
 		w.err = err
 	} else if isRelease {
@@ -114,8 +134,8 @@ func (l *Lock) checkPath(ctx context.Context, isRelease bool) error {
 	return err
 }
 
-func (l *Lock) findPathChange(ctx context.Context) error {
-	w, r := &l.watch, l.resolution
+func (l *Lock) findPathChange(ctx context.Context, w *pathTrace) error {
+	r := l.resolution
 	var components []string
 	var inodes []inode
 	isSameDirectory := false
@@ -123,7 +143,7 @@ func (l *Lock) findPathChange(ctx context.Context) error {
 		components, inodes, err = walkPath(w.typedPath, w.skippedMounts)
 		isSameDirectory = joinComponents(components) == w.destination || w.followDirectory() == w.directoryDestination
 		return err
-	}); err != nil {
+	}); err != nil || w.destination == "" {
 		return nil //nolint:nilerr // The holder cannot use the path either.
 	}
 	current, exists := joinComponents(components), len(inodes) == len(components) && len(inodes) > 0
@@ -142,8 +162,11 @@ func (l *Lock) findPathChange(ctx context.Context) error {
 		}
 		return fmt.Errorf("%w: %q leads to %q instead of %q", ErrPathChanged, w.typedPath, current, w.destination)
 	}
+	if current != r.Path || r.IsOnMount() && len(w.skippedMounts) > 0 {
+		return nil
+	}
 	for _, name := range l.listUnheldNames(inodes, exists) {
-		if slices.Contains(w.clearedNames, name) {
+		if slices.Contains(l.watch.clearedNames, name) {
 			continue
 		}
 		holder, err := l.findOtherHolder(ctx, name)
@@ -151,7 +174,7 @@ func (l *Lock) findPathChange(ctx context.Context) error {
 			return fmt.Errorf("%w: after a rename, process %d on node %d also holds the file of %q, in %v",
 				ErrPathChanged, holder.PID, holder.Node, w.typedPath, holder.Mode)
 		} else if err == nil {
-			w.clearedNames = append(w.clearedNames, name)
+			l.watch.clearedNames = append(l.watch.clearedNames, name)
 		}
 	}
 	return nil
@@ -160,9 +183,6 @@ func (l *Lock) findPathChange(ctx context.Context) error {
 // listUnheldNames returns the name of another file that is now at the path, and that of the locked file's new path.
 func (l *Lock) listUnheldNames(inodes []inode, exists bool) (names []Name) {
 	r := l.resolution
-	if r.IsOnMount() || r.Path != l.watch.destination {
-		return nil
-	}
 	if exists {
 		file := inodes[len(inodes)-1]
 		if r.exists && file.device == r.file.device && file.number == r.file.number {
@@ -202,7 +222,8 @@ func (l *Lock) listOtherHolders(ctx context.Context, name Name) ([]loftlock.Lock
 	last := l.locks[len(l.locks)-1]
 	dump, err := l.client.GetLocks(ctx, name.Resource(last.Kind()))
 	holders := slices.DeleteFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
-		return !holder.Mode.ConflictsWith(last.Mode()) || l.isOwnGrant(name, holder.Sequence)
+		return !holder.Mode.ConflictsWith(last.Mode()) || l.isOwnGrant(name, holder.Sequence) ||
+			l.resolution.IsOnMount() && holder.Node == l.client.Node() && int(holder.PID) == os.Getpid() // its own flock(2)
 	})
 	if len(holders) == 0 || !l.resolution.exists {
 		return holders, err

@@ -149,3 +149,17 @@ func testMissingFilesSharePin(f *fixture) {
 		f.Errorf("the directory has %d descriptors after the releases", count)
 	}
 }
+
+func TestDumpMarksAnAgeThatCountsFromARestart(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3})
+	f := newFixture(t, cluster)
+	target := loftlock.Resource{Name: f.root + "/b/comp"}
+	f.holdPath(target.Name, loftlock.EX)
+	hasHolder := func(wasReplayed bool) bool {
+		dump, _ := f.second.GetLocks(f.ctx, target)
+		return len(dump.Granted) == 1 && dump.Granted[0].Sequence != 0 && dump.Granted[0].WasReplayed == wasReplayed
+	}
+	clustertest.WaitUntil(t, "the dump has an unmarked holder", func() bool { return hasHolder(false) })
+	f.requireSuccess(cluster.KillNode(1), cluster.StartNode(1))
+	clustertest.WaitUntil(t, "the dump has a marked holder", func() bool { return hasHolder(true) })
+}

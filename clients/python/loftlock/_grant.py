@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import math
 import time
@@ -32,6 +33,7 @@ from ._steps import (
 
 # A release that must write cached data looks at this interval for the end of a suspension.
 _LEASE_POLL_INTERVAL = 0.05
+_MOUNT_CHECK_TIMEOUT = 0.5  # for the part of a release that looks inside a Loftlock mount
 
 
 class GrantOptions(Protocol):
@@ -185,6 +187,11 @@ class Grant:
             names = yield self._options.create_call(list_names, is_shielded=True)
         else:
             names = [] if watch.may_block else list_names()
+        if may_wait and watch.enters_mount and self._connection.is_connected and self._has_lease():
+            call = self._options.create_call(functools.partial(list_names, includes_mounts=True))
+            call.timeout = _MOUNT_CHECK_TIMEOUT
+            with contextlib.suppress(Timeout):
+                names = yield call
         if names and may_wait and self._has_lease():
             yield from self._check_other_holders(watch, names)
         return watch.change

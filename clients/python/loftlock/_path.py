@@ -40,15 +40,22 @@ class ResourceName(NamedTuple):
         return _INTENTION_MODES.get(mode, mode) if self.is_intention else mode
 
 
+class PathTrace(NamedTuple):
+    """Where a path led at the grant, as far as that is outside the `skipped` mount points."""
+
+    typed_path: bytes  # absolute
+    destination: bytes
+    directory_destination: bytes
+    skipped: frozenset[bytes] = frozenset()
+
+
 class Resolution:
     """What a lock's name refers to at one moment."""
 
     __slots__ = (
         "common_names",
-        "destination",
         "directory",
         "directory_change_time",
-        "directory_destination",
         "file",
         "is_opaque",
         "names",
@@ -56,7 +63,7 @@ class Resolution:
         "path_names",
         "pin",
         "primary_index",
-        "typed_path",
+        "traces",
         "volume",
     )
 
@@ -64,9 +71,7 @@ class Resolution:
         self.names = names  # in locking order
         self.primary_index = 0  # of the name that has the value block
         self.path = path  # absolute, without symbolic links
-        # The absolute path as given, and where it led outside Loftlock mounts. A lock has them.
-        self.typed_path = self.destination = path
-        self.directory_destination = b""  # the same for the directory of `typed_path`
+        self.traces: tuple[PathTrace, PathTrace]  # of a locked path; see _trace_path
         self.path_names: list[ResourceName] = []  # the name of `path` in each tree of `volume`
         self.common_names: list[ResourceName] = []  # a valid value block needs theirs
         self.directory = b""  # the nearest existing one above `path`
@@ -234,30 +239,30 @@ def _resolve_names(
         message = "the mount's lockspace reserves this name: use the absolute path"
         raise OSError(errno.EINVAL, message, path)
     if is_locked:
-        _record_destination(resolution, path)
+        resolution.traces = _trace_path(resolution, path)
     return resolution
 
 
-def _record_destination(resolution: Resolution, path: bytes) -> None:
+def _trace_path(resolution: Resolution, path: bytes) -> tuple[PathTrace, PathTrace]:
+    """Return the traces without and with Loftlock mounts, whose lookups can wait for the daemon."""
     path = path if path.startswith(b"/") else os.getcwdb() + b"/" + path
-    if not path.startswith((b"/proc/", b"/dev/fd/")):  # Such a link ends with its descriptor.
-        resolution.typed_path = path
-    if skipped := list_loftlock_mountpoints(resolution.volume):
-        resolution.destination = follow_path(resolution.typed_path, skipped)[0]
-    if resolution.destination == clean_path(resolution.typed_path):
-        resolution.directory_destination = os.path.dirname(resolution.destination)
-    else:
-        resolution.directory_destination = follow_directory(resolution.typed_path, skipped)
+    if path.startswith((b"/proc/", b"/dev/fd/")):  # Such a link ends with its descriptor.
+        path = resolution.path
+    whole = PathTrace(path, resolution.path, os.path.dirname(resolution.path))
+    mounts = resolution.volume.mounts
+    skipped = frozenset(mount.mountpoint for mount in mounts if mount.type == b"fuse.loftlock")
+    if resolution.path == clean_path(path) and b"/.." not in path:
+        return whole._replace(skipped=skipped), whole
+    whole = whole._replace(directory_destination=follow_directory(path, frozenset()))
+    if not skipped:
+        return whole, whole
+    destination = follow_path(path, skipped)[0]
+    return PathTrace(path, destination, follow_directory(path, skipped), skipped), whole
 
 
 def follow_directory(path: bytes, skipped: frozenset[bytes]) -> bytes:
     """Return where the directory of `path` leads; see follow_path."""
     return follow_path(b"/" + os.path.dirname(path.rstrip(b"/")), skipped)[0]
-
-
-def list_loftlock_mountpoints(volume: Volume) -> frozenset[bytes]:
-    """Return the mount points whose lookups can wait for the daemon."""
-    return frozenset(m.mountpoint for m in volume.mounts if m.type.endswith(b".loftlock"))
 
 
 def follow_path(path: bytes, skipped: frozenset[bytes]) -> tuple[bytes, os.stat_result | None]:

@@ -16,7 +16,6 @@ from ._path import (
     ResourceName,
     follow_directory,
     follow_path,
-    list_loftlock_mountpoints,
 )
 from ._request import Request
 from ._resource import Kind, Mode, clean_path
@@ -37,20 +36,25 @@ class PathWatch:
         self.link_switch = ""
         volume = resolution.volume
         self.may_block = volume.may_block() and not volume.loftlock_mountpoint
+        outer, whole = resolution.traces
+        is_on_mount = bool(volume.loftlock_mountpoint)
+        self.enters_mount = is_on_mount or outer.destination != whole.destination
         self._resolution = resolution
         self._kind = kind
         self._pin = resolution.pin
         # These had no other holder. Later callers conflict with the lock's own names.
         self._cleared_names: set[ResourceName] = set()
 
-    def list_unheld_names(self, is_writer: bool) -> list[ResourceName]:
+    def list_unheld_names(
+        self, is_writer: bool, includes_mounts: bool = False
+    ) -> list[ResourceName]:
         """Set `change` for a link that leads elsewhere. Return the names to pass to a query.
 
         They are those of another file that is now at the path, and of the locked file's new path.
         """
         resolution, volume = self._resolution, self._resolution.volume
-        typed_path, destination = resolution.typed_path, resolution.destination
-        skipped, self.link_switch = list_loftlock_mountpoints(volume), ""
+        typed_path, destination, directory_destination, skipped = resolution.traces[includes_mounts]
+        self.link_switch = ""
         try:
             current, file = follow_path(typed_path, skipped)
             directory = b"" if current == destination else follow_directory(typed_path, skipped)
@@ -63,7 +67,7 @@ class PathWatch:
                 return []
             paths = map(os.fsdecode, (typed_path, current, destination))
             description = "{!r} leads to {!r} instead of {!r}".format(*paths)
-            if not is_writer or directory != resolution.directory_destination:
+            if not is_writer or directory != directory_destination:
                 self._report_change(description)
                 return []
             self.link_switch = f"the locked path has changed: {description}"
@@ -72,8 +76,8 @@ class PathWatch:
                 return []
             return [ResourceName(volume.lockspace, b"%sflock/%d" % (volume.prefix, file.st_ino))]
         is_same_file = file and resolution.file and os.path.samestat(file, resolution.file)
-        is_outside = destination == resolution.path and not volume.loftlock_mountpoint
-        if self.change or is_same_file or not is_outside:
+        is_skipped = self.enters_mount and not includes_mounts
+        if self.change or is_same_file or is_skipped:
             return []
         names = [b"%sflock/%d" % (volume.prefix, file.st_ino)] if file else []
         moved = self._pin.read_path() if self._pin and resolution.file else b""
@@ -107,6 +111,8 @@ class PathWatch:
                 and (name.name, holder.get("sequence")) not in own_grants
                 and f"{zlib.crc32(name.name):x}:{holder.get('sequence')}" not in enclosing_grants
             }
+            if self._resolution.volume.loftlock_mountpoint:  # The process may have a flock(2) too.
+                holders = {h for h in holders if h[:2] != (os.getpid(), connection.node)}
             if not (holders and self._resolution.file):
                 return holders
             # A caller that came after the rename holds the new path while it waits for our inode.
@@ -120,7 +126,7 @@ class PathWatch:
                     yield Wait(connection, Request(), time.monotonic() + _CONFIRMATION_DELAY)
                     holders &= yield from list_holders(name)
                 for pid, node, _ in holders:
-                    path = os.fsdecode(self._resolution.typed_path)
+                    path = os.fsdecode(self._resolution.traces[0].typed_path)
                     holder = f"process {pid} on node {node}"
                     self._report_change(f"after a rename, {holder} also holds the file of {path!r}")
                 self._cleared_names.add(name)

@@ -422,7 +422,7 @@ class PathTest(ClusterTestCase):
         wait_until(lambda: not is_any_path_being_resolved(), "no call keeps the mount busy")
 
     @unittest.skipUnless(os.geteuid() == 0 and os.path.exists("/dev/fuse"), "needs root and FUSE")
-    def test_release_does_not_call_mount(self):
+    def test_release_succeeds_beside_stopped_mount(self):
         mount = self.start_mount(1)
         self.start_mount(2)
         lock = FileLock("mount-1/comp", client=self.first, thread_local=False)
@@ -430,6 +430,19 @@ class PathTest(ClusterTestCase):
         os.utime("mount-2/comp")  # The first mount's kernel drops the file's attributes.
         with self.pause_process(mount):
             self.assertIsNone(self.executor.submit(lock.release).exception(3))
+
+    @unittest.skipUnless(os.geteuid() == 0 and os.path.exists("/dev/fuse"), "needs root and FUSE")
+    @mock.patch("loftlock._grant._MOUNT_CHECK_TIMEOUT", TIMEOUT)
+    def test_release_reports_link_retargeted_on_mount(self):
+        self.start_mount(1)
+        os.symlink("v2", "mount-1/version")
+        with FileLock("mount-1/version/comp", client=self.first):
+            os.rename("mount-1/comp", "mount-1/v2/comp")
+        lock = FileLock("mount-1/version/comp", client=self.first)
+        lock.acquire()
+        os.remove("mount-1/version")
+        os.symlink("v3", "mount-1/version")
+        self.assertRaisesRegex(loftlock.PathChangedError, "v3", lock.release)
 
     def start_mount(self, node):
         mountpoint = f"{self.root}/mount-{node}"
