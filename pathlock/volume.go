@@ -216,14 +216,9 @@ func (v *volume) identifyLoftlockMount() error {
 	} else {
 		v.prefix = "//loftlock-" + mountLockspace + "/"
 	}
-	v.trees = []tree{{family: v.prefix + "path"}}
 	sourcePath, err := readMountAttribute(v.mount.Mountpoint, sourceAttribute)
-	if err == nil {
-		v.trees = append(v.trees, tree{family: v.prefix + "source/.", base: sourcePath}) // No cleaned path starts so.
-	} else if !errors.Is(err, unix.ENODATA) { // A mount of 23c630f does not have the attribute.
-		return err
-	}
-	return nil
+	v.trees = []tree{{family: v.prefix + "path"}, {family: v.prefix + "source/.", base: sourcePath}} // No cleaned path starts so.
+	return err
 }
 
 // readNFSPrefix names mount by the server's file system ID, since a server has many names and addresses.

@@ -23,7 +23,7 @@ type predecessor struct {
 	descriptors      []int
 	// inheritances are those of the sessions.
 	inheritances []*loftlock.Inheritance
-	// isComparable is false if the process lacks the locks of sourceComparison.registerMount, as one of 23c630f does.
+	// isComparable is false if the process lacks the locks of sourceComparison.registerMount.
 	isComparable bool
 }
 
@@ -115,13 +115,6 @@ func (r *tableRestorer) restoreSource() error {
 		descriptor: r.getDescriptor(root.Descriptor), root: root.getIdentity(), device: r.state.SourceDevice,
 		isNFS: isNFSType(r.state.FileSystemType), fileSystemType: r.state.FileSystemType,
 		pathInFileSystem: r.state.PathInFileSystem,
-	}
-	if r.state.PathInFileSystem == "" { // The predecessor was built from 23c630f.
-		mount, err := readMountInfo(r.fs.source.descriptor)
-		if err != nil {
-			return err
-		}
-		r.fs.source.pathInFileSystem = readPathInFileSystem(r.fs.source.descriptor, mount)
 	}
 	var err error
 	r.fs.monitor.counterDescriptor = r.getDescriptor(r.state.ChangeCounter)

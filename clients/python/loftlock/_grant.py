@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import math
 import time
@@ -23,6 +22,7 @@ from ._request import Request
 from ._resource import Kind, Mode
 from ._steps import (
     Call,
+    OptionalCall,
     ReleaseCoroutine,
     Steps,
     UncancelableWait,
@@ -189,9 +189,7 @@ class Grant:
             names = [] if watch.may_block else list_names()
         if may_wait and watch.enters_mount and self._connection.is_connected and self._has_lease():
             call = self._options.create_call(functools.partial(list_names, includes_mounts=True))
-            call.timeout = _MOUNT_CHECK_TIMEOUT
-            with contextlib.suppress(Timeout):
-                names = yield call
+            names = yield OptionalCall(call, _MOUNT_CHECK_TIMEOUT)
         if names and may_wait and self._has_lease():
             yield from self._check_other_holders(watch, names)
         return watch.change

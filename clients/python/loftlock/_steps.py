@@ -193,6 +193,28 @@ class Call:
             raise
 
 
+class OptionalCall(Call):
+    """A Call that returns None after `timeout` seconds, instead of ending its operation."""
+
+    __slots__ = ()
+
+    def __init__(self, call: Call, timeout: float) -> None:
+        super().__init__(call.function, call.executor, call.is_inline)
+        self.timeout = timeout
+
+    def run(self) -> object:
+        """Block the thread."""
+        with contextlib.suppress(Timeout):
+            return super().run()
+        return None
+
+    async def run_async(self, loop: asyncio.AbstractEventLoop) -> object:
+        """Suspend the task."""
+        with contextlib.suppress(Timeout):
+            return await super().run_async(loop)
+        return None
+
+
 Steps = Generator[Union[Wait, Call], Any, _ResultT]
 
 

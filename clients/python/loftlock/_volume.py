@@ -214,13 +214,8 @@ def _identify_loftlock_mount(volume: Volume) -> Volume:
         prefix = b""
     else:
         prefix = b"//loftlock-%s/" % mount_lockspace
-    trees = [Tree(prefix + b"path")]
-    try:
-        trees.append(Tree(prefix + b"source/.", os.getxattr(mountpoint, _SOURCE_ATTRIBUTE)))
-    except OSError as error:
-        if error.errno != errno.ENODATA:  # A mount of 23c630f does not have the attribute.
-            raise
-    return volume._replace(prefix=prefix, trees=tuple(trees))
+    source_tree = Tree(prefix + b"source/.", os.getxattr(mountpoint, _SOURCE_ATTRIBUTE))
+    return volume._replace(prefix=prefix, trees=(Tree(prefix + b"path"), source_tree))
 
 
 def _read_nfs_volume_id(device: int, mountpoint: bytes) -> int:
