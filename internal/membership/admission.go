@@ -11,8 +11,8 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
-// This file keeps a faulty node's return from costing the others: every view restarts
-// the recovery of a dead member's groups, and every member must answer in it.
+// This file keeps a faulty node's return from costing the others: the recovery of a shard
+// that moves needs an answer from every member.
 
 // These are in failure timeouts.
 const (
@@ -187,7 +187,7 @@ func (c *coordinator) updateRecovery() {
 			last = departed
 		}
 	}
-	// A fence may wait for an operator. No recovery can finish meanwhile, so a view then restarts nothing.
+	// A fence may wait for an operator.
 	maxWait, maxFenceWait := maxRecoveryWaitFactor*c.config.FailureTimeout, c.timing.maxAbsenceWait
 	isRebuilding, isFencing := false, false
 	for index := range current.Members {

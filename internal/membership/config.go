@@ -191,8 +191,10 @@ type timing struct {
 	quorum time.Duration
 	// retry (20 ms) is the first delay of each exponential backoff.
 	retry time.Duration
-	// maxAbsenceWait (10 s) bounds the wait of joins and drains for a member that is dead or demoted.
+	// maxAbsenceWait (10 s) bounds the time for which an unfenced member counts as a running recovery.
 	maxAbsenceWait time.Duration
+	// massDemotionDelay (4.5 s), from a member's last renewal, outlasts a stall of half the failure timeout.
+	massDemotionDelay time.Duration
 
 	// serviceLease (0.75 s) has the same ratio to serviceExpiry (0.83 s), which the coordinator waits, as lease has.
 	serviceLease, serviceExpiry time.Duration
@@ -213,13 +215,14 @@ func newTiming(failureTimeout time.Duration) timing {
 		quorum:    failureTimeout / 3,
 		retry:     min(20*time.Millisecond, failureTimeout/50),
 
-		maxAbsenceWait: failureTimeout * 5 / 3,
-		serviceLease:   failureTimeout / 8,
-		serviceExpiry:  failureTimeout / 8 * 10 / 9,
-		ping:           failureTimeout / 60,
-		observerPing:   failureTimeout / 15,
-		maxLoopDelay:   failureTimeout / 30,
-		viewGap:        failureTimeout / 30,
+		maxAbsenceWait:    failureTimeout * 5 / 3,
+		massDemotionDelay: failureTimeout / 4 * 3,
+		serviceLease:      failureTimeout / 8,
+		serviceExpiry:     failureTimeout / 8 * 10 / 9,
+		ping:              failureTimeout / 60,
+		observerPing:      failureTimeout / 15,
+		maxLoopDelay:      failureTimeout / 30,
+		viewGap:           failureTimeout / 30,
 	}
 }
 

@@ -52,7 +52,7 @@ type coordinator struct {
 	// admissionVersion was the last change that admitted nodes. It was planned at admissionTime.
 	admissionVersion uint64
 	admissionTime    time.Duration
-	// isRecovering holds joins and drains back; see updateRecovery. The recovery of recoveredEpoch has finished.
+	// isRecovering makes the detector stricter; see updateRecovery. The recovery of recoveredEpoch has finished.
 	isRecovering   bool
 	recoveredEpoch uint32
 	// needsSpareVoter is that of the detector's last decision.
@@ -74,8 +74,6 @@ type coordinator struct {
 	// silenceChecks is ordered by start time. The last view of this term was committed at viewTime.
 	silenceChecks []silenceCheck
 	viewTime      time.Duration
-	// demotionWaitCondition is the result of findDemotionWaitCondition in the last plan.
-	demotionWaitCondition string
 
 	// changes and deltas are without secrets. deltas is indexed by the
 	// number of changes that a delta has, which is zero for the whole state.

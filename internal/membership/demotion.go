@@ -1,8 +1,6 @@
 package membership
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -14,8 +12,6 @@ import (
 
 const (
 	minDemotionMemberCount = 3
-	// One of membersPerDemotion members may be demoted at a time, and one in a smaller cluster.
-	membersPerDemotion = 8
 	// reservedEpochCount epochs below the limit are left for promotions, removals and joins.
 	reservedEpochCount = 32
 	// A member's demotions are forgotten after stabilityFactor failure timeouts without another.
@@ -39,81 +35,79 @@ func (s *session) getDemotionAge(now time.Duration) time.Duration {
 	return now - max(s.createTime, s.demotionTime)
 }
 
-// planDemotion demotes at most one member in d, whose view must have no other change.
+// planDemotion demotes members in d, whose view must have no other change.
 func (c *coordinator) planDemotion(d *draft) {
-	member := c.selectDemotion(d)
-	if member == nil || !c.canCommitOptionalChange(d) {
+	members := c.selectDemotions(d)
+	if len(members) == 0 || !c.canCommitOptionalChange(d) {
 		return
 	}
 	// A node that skips the previous view cannot use the witness's report.
-	if dueTime := max(c.getServiceExpiryTime(member), c.viewTime+c.timing.viewGap); c.now < dueTime {
+	dueTime := c.viewTime + c.timing.viewGap
+	for _, member := range members {
+		dueTime = max(dueTime, c.getServiceExpiryTime(member))
+	}
+	if c.now < dueTime {
 		c.planSoon(dueTime)
 		return
 	}
-	member.DemotedEpoch, member.DemotionUnixMilli = d.getNextEpoch(), c.config.GetWallTime().UnixMilli()
-	member.RecentDemotionCount++
-	s := c.sessions[member.ID]
-	s.demotionTime, s.proposedDemotionEpoch = c.now, member.DemotedEpoch
+	for _, member := range members {
+		member.DemotedEpoch, member.DemotionUnixMilli = d.getNextEpoch(), c.config.GetWallTime().UnixMilli()
+		member.RecentDemotionCount++
+		s := c.sessions[member.ID]
+		s.demotionTime, s.proposedDemotionEpoch = c.now, member.DemotedEpoch
+	}
 }
 
-// selectDemotion returns the record in d of the member to demote, or nil. Moved shards return to service only once all
-// other members have reported. So a live member keeps its shards unless it is the only silent one: it may return first.
-func (c *coordinator) selectDemotion(d *draft) *replicated.Record {
+// selectDemotions returns the records in d of the members to demote. Their shards create groups at once if all members that
+// have fallen silent are in one rack. Otherwise each keeps its shards for massDemotionDelay, since it may return before the others.
+func (c *coordinator) selectDemotions(d *draft) []*replicated.Record {
 	if c.config.DisablesDemotion || len(d.Members) < minDemotionMemberCount || d.IsQuorumStopped() {
 		return nil
 	}
-	var dead, silent *replicated.Record
-	var demotedCount, responsiveCount int
+	var silent []*replicated.Record
+	var firstOwner *replicated.Record
+	hasResponsiveMember, isInOneRack := false, true
 	for index := range d.Members {
 		member := &d.Members[index]
 		switch check := c.findSilenceCheck(member.ID); {
 		case c.isFromBeforeRestart(member):
 			return nil
 		case member.IsDemoted():
-			demotedCount++
-		case member.Stage != replicated.StageAlive:
-			dead = member
-		case check != nil && check.isOverdue && !check.isAnswered || c.detector.IsSuspect(member.ID):
-			silent = member
+		case member.Stage != replicated.StageAlive || check.isSilent() || c.detector.IsSuspect(member.ID):
+			silent = append(silent, member)
+			if firstOwner == nil || firstOwner.Site != "" {
+				firstOwner = member
+			}
+			isInOneRack = isInOneRack && (member.Site != "" || member.SharesRack(&firstOwner.Member)) // other sites own no shards
 		default:
-			responsiveCount++
+			hasResponsiveMember = true
 		}
 	}
-	if responsiveCount == 0 || demotedCount >= max(1, len(d.Members)/membersPerDemotion) {
+	if !hasResponsiveMember {
 		return nil
 	}
-	if silent != nil && responsiveCount == len(d.Members)-1 {
-		if check := c.findSilenceCheck(silent.ID); check != nil && check.isConfirmed() && !c.isRebuilding(silent.ID) &&
-			c.disk.durableSerial >= check.diskSerial {
-			return silent
-		}
-		c.startSilenceChecks(silent.ID) // No member may have reported it.
+	if !isInOneRack {
+		silent = slices.DeleteFunc(silent, func(member *replicated.Record) bool {
+			return c.now < c.sessions[member.ID].grantTime+c.timing.massDemotionDelay
+		})
 	}
-	// Among several failures a demotion gains little, and would delay the removals unless those are overdue anyway.
-	if dead != nil && (responsiveCount == len(d.Members)-1 || c.now >= c.sessions[dead.ID].grantTime+2*dead.FailureTimeout) {
-		return dead
-	}
-	return nil
+	return c.selectConfirmed(silent)
 }
 
-// isRebuilding reports whether the members may still be reporting for an earlier view. Each view restarts that, so the
-// demotions of a member that runs only briefly could keep it from ever finishing. No member finishes before all have reported.
-func (c *coordinator) isRebuilding(silentID view.MemberID) bool {
-	latest := slices.MaxFunc(c.getState().Shards, func(a, b view.Shard) int { return cmp.Compare(a.Epoch, b.Epoch) })
-	var removalEpoch uint32
-	for _, departed := range c.getState().Departures {
-		removalEpoch = max(removalEpoch, departed.Epoch)
-	}
-	hasFinished := func(member *replicated.Record) bool {
-		return member.ID != silentID && c.sessions[member.ID].recoveredEpoch >= max(latest.Epoch, removalEpoch)
-	}
-	// The groups of a dead member have no common end: a member that gets none of them finishes at once.
-	isRecovering := func(member *replicated.Record) bool {
-		return c.isRecovering && member.ID != silentID && c.sessions[member.ID].recoveredEpoch < removalEpoch
-	}
-	return replicated.FindFirst(c.getState().Members, hasFinished) == nil ||
-		replicated.FindFirst(c.getState().Members, isRecovering) != nil ||
-		replicated.FindFirst(c.getState().Members, (*replicated.Record).HasPredecessor) != nil
+// selectConfirmed returns the dead members of silent. If the observers have confirmed the silence of a live one, it
+// adds each that leaves the coordinator's ping unanswered.
+func (c *coordinator) selectConfirmed(silent []*replicated.Record) []*replicated.Record {
+	isConfirmed := slices.ContainsFunc(silent, func(member *replicated.Record) bool {
+		check := c.findSilenceCheck(member.ID)
+		return check != nil && check.isConfirmed() && c.disk.durableSerial >= check.diskSerial
+	})
+	return slices.DeleteFunc(silent, func(member *replicated.Record) bool {
+		if member.Stage != replicated.StageAlive {
+			return false
+		}
+		c.startSilenceChecks(member.ID) // No member may have reported it.
+		return !isConfirmed || !c.findSilenceCheck(member.ID).isSilent() || member.HasPredecessor()
+	})
 }
 
 // canCommitOptionalChange reports whether a view that the cluster does not need can be committed safely.
@@ -140,8 +134,8 @@ func (c *coordinator) canStoreChange() bool {
 	return c.getDiskFault() == nil && len(working) >= replicated.GetQuorumSize(len(voters))
 }
 
-// planPromotions promotes the demoted members that have answered their demotion. A delay would prolong the wait of every
-// shard that is incomplete. If only demoted members remain it promotes them all, since the shards need an owner.
+// planPromotions promotes the demoted members that have answered their demotion. If only
+// demoted members remain it promotes them all, since the shards need an owner.
 func (c *coordinator) planPromotions(d *draft) {
 	needsOwner := replicated.FindFirst(d.Members, func(member *replicated.Record) bool { return !member.IsDemoted() }) == nil
 	for index := range d.Members {
@@ -172,19 +166,6 @@ func (c *coordinator) planStability(d *draft) {
 	}
 }
 
-// findDemotionWaitCondition returns why joins and drains wait for a demoted member, or "". The shards that they
-// move would be out of service until it returns. updateRecovery covers a dead member.
-func (c *coordinator) findDemotionWaitCondition() string {
-	member := replicated.FindFirst(c.getState().Members, func(member *replicated.Record) bool {
-		return member.IsDemoted() && member.Stage == replicated.StageAlive && !c.isFromBeforeRestart(member) &&
-			c.sessions[member.ID].getDemotionAge(c.now) < c.timing.maxAbsenceWait
-	})
-	if member == nil {
-		return ""
-	}
-	return fmt.Sprintf("node %d is demoted, and has neither returned nor been fenced", member.Node)
-}
-
 // assignShards returns the shard table of the draft's view, which has the epoch d.Epoch.
 func (d *draft) assignShards() []view.Shard {
 	members, previous := make([]view.Member, len(d.Members)), slices.Clone(d.Shards)
@@ -195,7 +176,7 @@ func (d *draft) assignShards() []view.Shard {
 		return member.Stage == replicated.StageAlive && !member.Draining && !member.IsDemoted() && !isUnsuitable(member)
 	}) != nil
 	var dead []view.MemberID
-	var demotedID view.MemberID
+	var demotedIDs []view.MemberID
 	var replaying []int
 	for index := range d.Members {
 		member := &d.Members[index]
@@ -211,11 +192,8 @@ func (d *draft) assignShards() []view.Shard {
 			!slices.ContainsFunc(previous, func(shard view.Shard) bool { return shard.Owner == member.ID }) {
 			members[index].Draining, replaying = true, append(replaying, index) // its replay may need all of its memory
 		}
-		switch d.Epoch {
-		case member.DemotedEpoch:
-			demotedID = member.ID
-		case member.PromotedEpoch:
-			reassignShards(previous, &members[index])
+		if member.DemotedEpoch == d.Epoch {
+			demotedIDs = append(demotedIDs, member.ID)
 		}
 	}
 	canOwn := func(member view.Member) bool {
@@ -228,24 +206,11 @@ func (d *draft) assignShards() []view.Shard {
 	}
 	shards := view.AssignShards(previous, members, dead, d.Epoch)
 	for index, shard := range previous {
-		if demotedID != 0 && shard.Owner != demotedID {
+		if len(demotedIDs) > 0 && !slices.Contains(demotedIDs, shard.Owner) {
 			shards[index] = shard
 		}
 	}
 	return shards
-}
-
-// reassignShards has the shards that were rebuilt without the member promoted rebuilt with it.
-// They return to it unless it is draining.
-func reassignShards(shards []view.Shard, promoted *view.Member) {
-	for index := range shards {
-		if shard := &shards[index]; shard.Epoch == promoted.DemotedEpoch {
-			shard.Epoch = promoted.PromotedEpoch
-			if !promoted.Draining {
-				shard.Owner = promoted.ID
-			}
-		}
-	}
 }
 
 func (m *member) logDemotion() {

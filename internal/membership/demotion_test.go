@@ -3,7 +3,6 @@ package membership
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -80,7 +79,7 @@ func (s *simulator) requireDemotionCount(expected int) {
 	}
 }
 
-func TestStalledMemberIsDemotedAndGetsItsShardsBack(t *testing.T) {
+func TestStalledMemberIsDemotedAndRegainsItsShareOfShards(t *testing.T) {
 	for _, voterCount := range []int{1, 3, 5} {
 		runSeeds(t, simOptions{nodeCount: 8, voterCount: voterCount, hasDrift: true}, func(s *simulator) {
 			s.keepActive(s.hosts...)
@@ -95,8 +94,8 @@ func TestStalledMemberIsDemotedAndGetsItsShardsBack(t *testing.T) {
 				s.failf("the member was promoted during its stall")
 			}
 			s.waitUntilHealthy(100 * time.Millisecond)
-			if returned := s.listShardsOf(stalled); !slices.Equal(returned, shards) {
-				s.failf("the member has the shards %v, expected %v", returned, shards)
+			if returned := s.listShardsOf(stalled); len(returned) != len(shards) {
+				s.failf("the member has the shards %v, expected as many as %v", returned, shards)
 			}
 			s.requireDepartureCount(0)
 		})
@@ -281,7 +280,7 @@ func TestUnstableMemberOwnsNoShardsForAMinute(t *testing.T) {
 	})
 }
 
-func TestLiveMemberIsNotDemotedBesideAnotherSilentOne(t *testing.T) {
+func TestMembersOfDifferentRacksAreNotDemotedForAStall(t *testing.T) {
 	runSeeds(t, simOptions{nodeCount: 16, voterCount: 3}, func(s *simulator) {
 		s.pauseProcess(s.hosts[10], 3*time.Second)
 		s.pauseProcess(s.hosts[11], 3*time.Second)
@@ -291,31 +290,47 @@ func TestLiveMemberIsNotDemotedBesideAnotherSilentOne(t *testing.T) {
 		s.requireDemotionCount(0)
 		s.runFor(3 * time.Second)
 		s.requireDemotionCount(0)
+	})
+}
 
+func TestMemberIsDemotedBesideDemotedOnesAndDuringARebuild(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 16, voterCount: 3}, func(s *simulator) {
+		for _, host := range s.hosts {
+			host.process.report.RecoveringCount = 1
+		}
 		for index, host := range s.hosts[13:] {
 			s.failingAgents[host.node] = true
 			s.powerOff(host)
 			s.runFor(14 * time.Second)
 			s.stallHost(s.hosts[10], 2*time.Second)
 			s.runFor(10 * time.Second)
-			s.requireDemotionCount(min(index+1, 2))
+			s.requireDemotionCount(2 * (index + 1))
 		}
 	})
 }
 
-func TestJoinsAndDrainsWaitForDemotedMember(t *testing.T) {
+func TestSilentMembersOfDifferentRacksAreDemotedBeforeTheirFences(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 16, voterCount: 3}, func(s *simulator) {
+		for _, host := range s.hosts[12:] {
+			s.failingAgents[host.node] = true
+			s.powerOff(host)
+		}
+		s.waitUntil(DefaultFailureTimeout, "four demotions", func() bool { return s.checks.demotionCount == 4 })
+	})
+}
+
+func TestJoinsAndDrainsGoOnBesideDemotedMember(t *testing.T) {
 	runSeeds(t, demotionOptions, func(s *simulator) {
 		joiner, drained, stalled := s.hosts[5], s.hosts[6], s.hosts[7]
 		s.killProcess(joiner)
 		s.runFor(8 * time.Second)
 		s.stallHost(stalled, 4*time.Second)
 		s.measureDemotion(stalled)
-		epoch := s.checks.latest.Epoch
-		s.startProcess(joiner)
+		joined := s.startProcess(joiner)
 		s.step(drained.process, (*Machine).Drain)
-		s.runFor(2 * time.Second)
-		if reason := joiner.process.machine.GetStatus().WaitReason; s.checks.latest.Epoch != epoch || !strings.Contains(reason, "node 8 is demoted") {
-			s.failf("the epoch went from %d to %d, and the joiner waits because %q", epoch, s.checks.latest.Epoch, reason)
+		s.waitUntil(2*time.Second, "the join and the drain", func() bool { return joined.view != nil && len(s.listShardsOf(drained)) == 0 })
+		if !s.isDemoted(stalled) {
+			s.failf("the member was promoted during its stall")
 		}
 		s.waitUntilHealthy(4 * time.Second)
 		if len(s.listShardsOf(joiner)) == 0 || len(s.listShardsOf(drained)) > 0 {
@@ -332,13 +347,6 @@ func TestDemotionIsSkipped(t *testing.T) {
 		"by the setting":   {simOptions{nodeCount: 8, voterCount: 3, disablesDemotion: true}, func(*simulator) {}},
 		"with two members": {simOptions{nodeCount: 2, voterCount: 1}, func(*simulator) {}},
 		"with few epochs":  {demotionOptions, func(s *simulator) { s.wallOffset = -(maxEpochLead - 10) * epochPeriod }},
-		"during a rebuild": {demotionOptions, func(s *simulator) {
-			for _, host := range s.hosts {
-				host.process.report.RecoveringCount = 1
-			}
-			s.step(s.hosts[3].process, func(m *Machine) { m.SetCapBytes(2 << 30) })
-			s.runFor(time.Second)
-		}},
 		"with a faulty disk": {demotionOptions, func(s *simulator) {
 			for _, host := range s.hosts[3:] { // None can replace the voter.
 				host.isDiskFull = true

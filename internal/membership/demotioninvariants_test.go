@@ -48,9 +48,6 @@ func (c *invariantChecker) checkDemotions(previous, applied *replicated.State) {
 			c.checkDemotion(previous, applied, member)
 			isHandover = true
 		case member.PromotedEpoch == applied.Epoch:
-			if slices.ContainsFunc(applied.Shards, func(shard view.Shard) bool { return shard.Epoch == member.DemotedEpoch }) {
-				c.failf("the promotion of node %d leaves a shard that was rebuilt without it", member.Node)
-			}
 			isHandover = true
 		case old == nil:
 		case old.DemotedEpoch != member.DemotedEpoch || old.PromotedEpoch != member.PromotedEpoch:
@@ -76,23 +73,24 @@ func (c *invariantChecker) checkDemotion(previous, applied *replicated.State, de
 	if p := c.processes[demoted.Incarnation]; p.serviceDeadline > c.readClock(p.host) {
 		c.failf("node %d was demoted %v before the end of its service lease", demoted.Node, p.serviceDeadline-c.readClock(p.host))
 	}
-	expected, demotedCount := replicated.ListViewMembers(previous.Members), 0
+	expected := replicated.ListViewMembers(previous.Members)
+	isDemotedNow := func(id view.MemberID) bool {
+		member := applied.FindMember(id)
+		return member != nil && member.DemotedEpoch == applied.Epoch
+	}
 	for index := range expected {
-		if member := &expected[index]; member.ID == demoted.ID && !member.IsDemoted() {
+		if member := &expected[index]; isDemotedNow(member.ID) && !member.IsDemoted() {
 			member.DemotedEpoch = applied.Epoch
-		}
-		if expected[index].IsDemoted() && expected[index].Successor == 0 {
-			demotedCount++
 		}
 	}
 	if actual := replicated.ListViewMembers(applied.Members); !slices.Equal(actual, expected) {
 		c.failf("the demotion of node %d has the members %+v, expected %+v", demoted.Node, actual, expected)
 	}
-	if len(expected) < 3 || demotedCount > max(1, len(expected)/8) {
-		c.failf("%d of %d members are demoted", demotedCount, len(expected))
+	if len(expected) < 3 || !slices.ContainsFunc(expected, func(member view.Member) bool { return !member.IsDemoted() }) {
+		c.failf("a demotion leaves the members %+v, expected at least three, with one in service", expected)
 	}
 	for index, shard := range applied.Shards {
-		if old := previous.Shards[index]; (shard != old) != (old.Owner == demoted.ID) {
+		if old := previous.Shards[index]; (shard != old) != isDemotedNow(old.Owner) {
 			c.failf("the demotion of member %d takes shard %d from %+v to %+v", demoted.ID, index, old, shard)
 		}
 	}

@@ -16,7 +16,7 @@ func (c *coordinator) findDrainWaitCondition(d *draft, candidate *replicated.Rec
 		return ""
 	}
 	var remaining []view.Member
-	var neededBytes, limitBytes int64
+	var neededBytes int64
 	isAnyStaying := false
 	for index := range d.Members {
 		member := &d.Members[index]
@@ -32,13 +32,7 @@ func (c *coordinator) findDrainWaitCondition(d *draft, candidate *replicated.Rec
 	if !isAnyStaying { // The whole cluster is being drained.
 		return ""
 	}
-	admissionBytes := map[int64]int64{}
-	for _, member := range remaining {
-		if admissionBytes[member.CapBytes] == 0 {
-			admissionBytes[member.CapBytes] = placement.ComputeWatermarks(member.CapBytes, remaining).Admission
-		}
-		limitBytes += admissionBytes[member.CapBytes] / 100 * placement.MeanDrainPercent
-	}
+	limitBytes := sumAdmissionBytes(remaining) / 100 * placement.MeanDrainPercent
 	if neededBytes <= limitBytes {
 		return ""
 	}

@@ -92,8 +92,6 @@ func (c *coordinator) findJoinWaitCondition(s *replicated.State, node uint32) st
 		return fmt.Sprintf("node number %d belongs to the live member at %s", node, member.Address)
 	case member != nil:
 		return fmt.Sprintf("the previous incarnation of node %d has not been fenced yet", node)
-	case c.demotionWaitCondition != "" && !isWorker:
-		return c.demotionWaitCondition
 	case s.CountMembers() >= MaxMemberCount || isWorker && s.CountMembers() >= MaxMemberCount-reservedServerCount:
 		return fmt.Sprintf("the cluster has reached its limit of %d members, of which %d are reserved for servers",
 			MaxMemberCount, reservedServerCount)
@@ -106,8 +104,6 @@ func (c *coordinator) findJoinWaitCondition(s *replicated.State, node uint32) st
 			c.findWitnessWaitCondition(node))
 	case node == c.config.Node && c.mayJoinWithOwnRemoval(s):
 		return cmp.Or(c.findCapWaitCondition(s, node), c.findWitnessWaitCondition(node))
-	case c.isRecovering && !s.IsSuspended():
-		return "the members are rebuilding the locks of a failed node"
 	}
 	return cmp.Or(c.findCapWaitCondition(s, node), c.findRejoinWaitCondition(join), c.findWitnessWaitCondition(node))
 }
@@ -169,12 +165,11 @@ func (c *coordinator) planJoins(d *draft) {
 	if c.now >= c.joinTime && c.isAbsorbingAdmission() {
 		c.joinTime = c.now + c.timing.heartbeat/2
 	}
-	isRecovering := c.isRecovering && !d.IsSuspended() // Only a voter's admission ends a suspension.
-	needsRecovery := isRecovering || slices.ContainsFunc(d.departed, func(departed replicated.Departure) bool {
+	hasFenced := slices.ContainsFunc(d.departed, func(departed replicated.Departure) bool {
 		return departed.Cause != ""
 	})
-	if needsRecovery && !c.mayJoinWithOwnRemoval(&d.State) {
-		return // A joiner that fails would stop the recovery. The next quorum check plans again.
+	if hasFenced && !c.mayJoinWithOwnRemoval(&d.State) {
+		return // The next change follows at once.
 	}
 	if c.now < c.joinTime {
 		c.planSoon(c.joinTime)
@@ -185,7 +180,7 @@ func (c *coordinator) planJoins(d *draft) {
 	for _, node := range nodes {
 		join := c.joins[node]
 		if len(d.Members) < maxMemberCount && d.FindDeparture(node, join.Incarnation) == nil &&
-			(!needsRecovery || node == c.config.Node) && c.findJoinWaitCondition(&d.State, node) == "" {
+			(!hasFenced || node == c.config.Node) && c.findJoinWaitCondition(&d.State, node) == "" {
 			c.admitNode(d, join)
 			delete(c.joins, node)
 		}
@@ -232,6 +227,7 @@ func (c *coordinator) noteServerAdmission(d *draft, join *pendingJoin) {
 func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
 	if join.Role == view.RoleServer {
 		c.noteServerAdmission(d, join)
+		d.recordAdmission(join)
 	}
 	hasID := func(r *replicated.Record) bool { return r.ID == d.LastMemberID || r.Predecessor.ID == d.LastMemberID }
 	for d.LastMemberID++; d.LastMemberID == 0 || c.getState().FindRecord(hasID) != nil; {

@@ -23,6 +23,7 @@ type draft struct {
 
 func (d *draft) removeMember(member replicated.Record) {
 	d.removePredecessor(&member)
+	d.recordLoss(&member)
 	records := d.GetRecords(member.Role)
 	*records = replicated.DeleteMember(*records, member.ID)
 	d.departed = append(d.departed, replicated.Departure{
@@ -75,7 +76,6 @@ func (c *coordinator) proposeNextChange() {
 	c.monitorSuspendedMembers()
 	c.detectFailures()
 	c.updateRecovery()
-	c.demotionWaitCondition = c.findDemotionWaitCondition()
 	if mayChangeView {
 		c.planRemovals(d, current.Members)
 		c.planDrains(d)
@@ -84,6 +84,7 @@ func (c *coordinator) proposeNextChange() {
 		c.planJoins(d)
 		c.planPromotions(d)
 		c.planStability(d)
+		c.planReserve(d)
 		if !c.needsEpoch && !d.changesMembers(current) {
 			c.planDemotion(d)
 		}
@@ -166,8 +167,6 @@ func (c *coordinator) planDrains(d *draft) {
 	isShutdown := replicated.FindFirst(members, func(member *replicated.Record) bool {
 		return !canLeave(member)
 	}) == nil
-	// A departure makes a view anyway.
-	isHeld := (c.isRecovering || c.demotionWaitCondition != "") && len(d.departed) == 0
 	for index := range members {
 		member := &members[index]
 		switch s := c.sessions[member.ID]; {
@@ -175,9 +174,9 @@ func (c *coordinator) planDrains(d *draft) {
 		case canLeave(member) &&
 			(isShutdown || s.keepsVote() || replicated.FindVoterOfNode(d.Voters, member.Node) == nil):
 			d.removeMember(*member)
-		case s.deathCause == "" && s.renewal != nil && s.renewal.IsDraining && (!isHeld || s.renewal.IsLeaving):
+		case s.deathCause == "" && s.renewal != nil && s.renewal.IsDraining:
 			c.planDrain(d, member)
-		case s.deathCause == "" && s.renewal != nil && !s.renewal.IsDraining && member.Draining && !isHeld:
+		case s.deathCause == "" && s.renewal != nil && !s.renewal.IsDraining && member.Draining:
 			d.FindMember(member.ID).Draining = false // The drain was canceled.
 		}
 	}

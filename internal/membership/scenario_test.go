@@ -400,24 +400,17 @@ func TestConcurrentJoinsShareViews(t *testing.T) {
 	}
 }
 
-func TestJoinsAndDrainsWaitForRecovery(t *testing.T) {
-	for recoveryDuration, expectedDelay := range map[time.Duration]time.Duration{
-		3 * time.Second: 3 * time.Second, 20 * time.Second: 20 * time.Second, time.Hour: time.Minute,
-	} {
-		runSeeds(t, simOptions{nodeCount: 6, voterCount: 3}, func(s *simulator) {
-			recovering, draining, dead := s.hosts[3].process, s.hosts[4].process, s.getLastHost().process
-			recovering.report.RecoveringCount = 1
-			s.powerOff(dead.host)
-			s.measureRemoval(dead)
-			startTime, epoch := s.now, s.checks.latest.Epoch
-			s.schedule(recoveryDuration, func() { recovering.report.RecoveringCount = 0 })
-			s.step(draining, (*Machine).Drain)
-			joiner := s.startProcess(dead.host)
-			s.waitUntil(2*time.Minute, "a new view", func() bool { return s.checks.latest.Epoch > epoch })
-			s.requireBetween("the next view", s.now-startTime, expectedDelay-100*time.Millisecond, expectedDelay+2*time.Second)
-			s.waitUntil(time.Second, "the join and the drain", func() bool { return joiner.view != nil && joiner.view.FindNode(5).Draining })
-		})
-	}
+func TestJoinsAndDrainsGoOnBesideARecoveryAndAPendingFence(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 7, voterCount: 3}, func(s *simulator) {
+		recovering, draining, unfenced, dead := s.hosts[3].process, s.hosts[4].process, s.hosts[5], s.getLastHost().process
+		recovering.report.RecoveringCount, s.failingAgents[unfenced.node] = 1, true
+		s.powerOff(unfenced)
+		s.powerOff(dead.host)
+		s.measureRemoval(dead)
+		s.step(draining, (*Machine).Drain)
+		joiner := s.startProcess(dead.host)
+		s.waitUntil(2*time.Second, "the join and the drain", func() bool { return joiner.view != nil && joiner.view.FindNode(5).Draining })
+	})
 }
 
 func TestNewCapTakesOneView(t *testing.T) {

@@ -51,8 +51,8 @@ type simRequest struct {
 	// The request is on the way back if isAnswered. Its current hop is complete at arrivalTime.
 	startTime, arrivalTime time.Duration
 	isAnswered             bool
-	// exchangeCount counts the round trips in the current view.
-	exchangeCount int
+	// missingExchangeCount is the number of round trips that a recovery still needs.
+	missingExchangeCount int
 }
 
 func (s *simulator) startLockService() *lockService {
@@ -98,14 +98,18 @@ func (l *lockService) recordWait(p *simProcess, startTime time.Duration) {
 	}
 }
 
-// applyView restarts the recovery, as every view does.
-func (e *simEngine) applyView(next *view.View) {
+// applyView starts a recovery if next lacks a member. That needs the members of next, and outlasts later views.
+func (e *simEngine) applyView(next *view.View, now time.Duration) {
 	e.view = next
 	for id, request := range e.requests {
-		request.exchangeCount = 0
-		if next.FindMember(id) == nil {
-			e.orphanTime = min(cmp.Or(e.orphanTime, request.startTime), request.startTime)
-			delete(e.requests, id)
+		if next.FindMember(id) != nil {
+			continue
+		}
+		e.orphanTime = min(cmp.Or(e.orphanTime, request.startTime), request.startTime)
+		delete(e.requests, id)
+		for _, member := range next.Members {
+			e.requests[member.ID] = cmp.Or(e.requests[member.ID], &simRequest{startTime: now})
+			e.requests[member.ID].missingExchangeCount = recoveryExchangeCount
 		}
 	}
 }
@@ -116,7 +120,7 @@ func (l *lockService) runEngine(p *simProcess) {
 	}
 	e := l.engines[p]
 	if e.view != p.view {
-		e.applyView(p.view)
+		e.applyView(p.view, l.now)
 	}
 	if l.canServe(p) {
 		e.leaseTime = l.now
@@ -138,7 +142,7 @@ func (l *lockService) runEngine(p *simProcess) {
 		if l.now-max(request.startTime, e.suspensionTime) > unreachableTimeout {
 			report.Unreachable = append(report.Unreachable, member.ID)
 		}
-		if e.orphanTime != 0 && request.exchangeCount < recoveryExchangeCount {
+		if request.missingExchangeCount > 0 {
 			report.RecoveringCount++
 		}
 	}
@@ -160,7 +164,7 @@ func (l *lockService) advanceRequest(request *simRequest, p, peer *simProcess) {
 	}
 	if request.isAnswered && l.now >= request.arrivalTime && l.canServe(p) {
 		delay, _ := l.packets.drawLossDelay(p.host, peer.host)
-		*request = simRequest{startTime: l.now, arrivalTime: l.now + delay, exchangeCount: request.exchangeCount + 1}
+		*request = simRequest{startTime: l.now, arrivalTime: l.now + delay, missingExchangeCount: max(request.missingExchangeCount-1, 0)}
 	}
 }
 

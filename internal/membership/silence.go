@@ -56,6 +56,9 @@ type silenceCheck struct {
 	diskSerial uint64
 }
 
+// isSilent reports whether s, which may be nil, shows that the coordinator's ping has timed out.
+func (s *silenceCheck) isSilent() bool { return s != nil && s.isOverdue && !s.isAnswered }
+
 // isConfirmed reports whether no observer has reached the member, and a majority with the coordinator has tried.
 func (s *silenceCheck) isConfirmed() bool {
 	return !s.isAnswered && s.observerCount > 0 && len(s.pendingNodes) <= s.observerCount/2
@@ -175,12 +178,28 @@ func (c *coordinator) endSilenceCheck(id view.MemberID) {
 	}
 }
 
-// planIfConfirmed has a demotion planned if the checks show exactly one silent member.
+// planIfConfirmed has a demotion planned if the checks confirm a silence, and show none outside that member's rack or remote site.
 func (c *coordinator) planIfConfirmed() {
-	isSilent := func(check silenceCheck) bool { return check.isOverdue && !check.isAnswered }
-	index := slices.IndexFunc(c.silenceChecks, isSilent)
-	if index >= 0 && c.silenceChecks[index].isConfirmed() && !slices.ContainsFunc(c.silenceChecks[index+1:], isSilent) {
+	confirmed := replicated.FindFirst(c.silenceChecks, (*silenceCheck).isConfirmed)
+	if confirmed != nil && !slices.ContainsFunc(c.silenceChecks, func(check silenceCheck) bool {
+		return check.isSilent() && !c.mayFailTogether(check.Target.ID, confirmed.Target.ID)
+	}) {
 		c.planSoon(c.now)
+	}
+}
+
+// mayFailTogether reports whether two members are the same, share a rack, or share a site other than the primary one.
+func (c *coordinator) mayFailTogether(firstID, secondID view.MemberID) bool {
+	first, second := c.getState().FindMember(firstID), c.getState().FindMember(secondID)
+	return first != nil && second != nil && (first.SharesRack(&second.Member) || first.Site != "" && first.Site == second.Site)
+}
+
+// checkFailureDomain pings the servers that may have failed together with a silent one, so that one view demotes them all.
+func (c *coordinator) checkFailureDomain(silentID view.MemberID) {
+	for index := range c.getState().Members {
+		if member := &c.getState().Members[index]; (member.Rack != "" || member.Site != "") && c.mayFailTogether(member.ID, silentID) {
+			c.startSilenceChecks(member.ID)
+		}
 	}
 }
 
@@ -199,7 +218,7 @@ func (c *coordinator) runSilenceChecks() {
 	c.silenceChecks = slices.DeleteFunc(c.silenceChecks, func(check silenceCheck) bool {
 		return c.now >= check.expiryTime || check.isAnswered && c.now >= check.StartTime+c.timing.ping
 	})
-	for index := range c.silenceChecks {
+	for index := 0; index < len(c.silenceChecks); index++ { // checkFailureDomain appends
 		check := &c.silenceChecks[index]
 		switch deadline := check.StartTime + c.timing.ping; {
 		case check.isAnswered || check.isOverdue:
@@ -209,6 +228,7 @@ func (c *coordinator) runSilenceChecks() {
 			check.isOverdue = true
 			if index < maxObservedCount { // The earlier checks are overdue too.
 				c.requestPings(check)
+				c.checkFailureDomain(check.Target.ID)
 			}
 		}
 	}

@@ -142,10 +142,10 @@ func (d *draft) removePredecessor(member *replicated.Record) {
 	}
 }
 
-// inheritShards gives the successor the shards that predecessor owns, or has lost by its demotion.
+// inheritShards gives the successor the shards that predecessor owns.
 func inheritShards(shards []view.Shard, predecessor *view.Member, epoch uint32) {
 	for index, shard := range shards {
-		if shard.Owner == predecessor.ID || predecessor.IsDemoted() && shard.Epoch == predecessor.DemotedEpoch {
+		if shard.Owner == predecessor.ID {
 			shards[index] = view.Shard{Owner: predecessor.Successor, Epoch: epoch}
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 // demotionMutations name files of package membership.
 var demotionMutations = []mutation{
-	{"demotion waits for the service lease", "demotion.go", "max(c.getServiceExpiryTime(member), ", "max(0, "},
+	{"demotion waits for the service lease", "demotion.go", "dueTime = max(dueTime, c.getServiceExpiryTime(member))", "_ = member"},
 	{"lease of an earlier coordinator", "servicelease.go", "max(s.createTime, s.serviceTime)", "s.serviceTime"},
 	{"clock drift", "config.go", "failureTimeout / 8 * 10 / 9", "failureTimeout / 8"},
 	{"lease runs from the request", "servicelease.go", "min(granted.SendTime, m.now)", "m.now"},
@@ -21,11 +21,8 @@ var demotionMutations = []mutation{
 	{"one observer vetoes", "silence.go", "c.endSilenceCheck(report.ID)", ""},
 	{"demotion has a view of its own", "plan.go", "!c.needsEpoch && !d.changesMembers(current)", "true"},
 	{"three members", "demotion.go", " || len(d.Members) < minDemotionMemberCount", ""},
-	{"an eighth of the members", "demotion.go", "demotedCount >= max(", "demotedCount > max("},
 	{"reserved epochs", "demotion.go", "+reservedEpochCount", ""},
-	{"only silent member", "demotion.go", "silent != nil && responsiveCount == len(d.Members)-1", "silent != nil"},
-	{"no demotion during a rebuild", "demotion.go", " && !c.isRebuilding(silent.ID)", ""},
-	{"promotion reassigns shards", "demotion.go", "shard.Epoch = promoted.PromotedEpoch", ""},
+	{"only silent rack", "demotion.go", "if !isInOneRack {", "if !isInOneRack && false {"},
 	{"unstable member owns no shards", "demotion.go", "member.IsUnstable() && hasStableOwner", "false && hasStableOwner"},
 }
 

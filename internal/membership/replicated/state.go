@@ -172,6 +172,8 @@ type Header struct {
 	LastMemberID   view.MemberID `json:"last_member_id"`
 	GroupDigits    int           `json:"group_digits"`
 	PolicyPaused   bool          `json:"policy_paused,omitempty"`
+	// LostCapBytes is that of the view.
+	LostCapBytes int64 `json:"lost_cap_bytes,omitempty"`
 	// VoterCount is the number of voters that the coordinator maintains.
 	VoterCount int     `json:"voter_count"`
 	Voters     []Voter `json:"voters"`
@@ -365,6 +367,7 @@ func (s *State) AdvanceView(previous *view.View, previousState *State) *view.Vie
 	next := previous.WithWorkers(previous.Workers.Apply(s.diffWorkers(previousState)))
 	if s.Epoch != previous.Epoch && len(s.Members) > 0 {
 		next.Epoch, next.GroupDigits, next.Members, next.Shards = s.Epoch, s.GroupDigits, ListViewMembers(s.Members), s.Shards
+		next.LostCapBytes = s.LostCapBytes
 	}
 	return next
 }
