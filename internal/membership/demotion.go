@@ -12,6 +12,8 @@ import (
 
 const (
 	minDemotionMemberCount = 3
+	// maxMassDemotionCount bounds the silent members of different racks that are demoted before their deaths.
+	maxMassDemotionCount = 64
 	// reservedEpochCount epochs below the limit are left for promotions, removals and joins.
 	reservedEpochCount = 32
 	// A member's demotions are forgotten after stabilityFactor failure timeouts without another.
@@ -87,8 +89,10 @@ func (c *coordinator) selectDemotions(d *draft) []*replicated.Record {
 		return nil
 	}
 	if !isInOneRack {
+		// The coordinator itself may be the cause of more, and their pings would add to its load.
+		isPlausible := len(silent) <= min(maxMassDemotionCount, len(d.Members)/2)
 		silent = slices.DeleteFunc(silent, func(member *replicated.Record) bool {
-			return c.now < c.sessions[member.ID].grantTime+c.timing.massDemotionDelay
+			return c.now < c.sessions[member.ID].grantTime+c.timing.massDemotionDelay || member.Stage == replicated.StageAlive && !isPlausible
 		})
 	}
 	return c.selectConfirmed(silent)

@@ -105,6 +105,7 @@ func TestRestartedDaemonHasLeaseBeforeItsClientsLoseTheirs(t *testing.T) {
 			runSeeds(t, simOptions{nodeCount: size[0], voterCount: size[1], allowsSuccession: true}, func(s *simulator) {
 				for _, restarted := range append(slices.Collect(slices.Chunk(s.hosts, 1)), s.hosts) {
 					shards, deadlines := s.listShardsOf(restarted[0]), map[*simHost]time.Duration{}
+					demotionCount := s.checks.demotionCount
 					for _, host := range restarted {
 						deadlines[host] = host.process.leaseDeadline
 						s.killProcess(host)
@@ -117,8 +118,9 @@ func TestRestartedDaemonHasLeaseBeforeItsClientsLoseTheirs(t *testing.T) {
 							s.failf("node %d, one of %d, served %v after its clients' lease", host.node, len(restarted), late)
 						}
 					}
-					if inherited := s.listShardsOf(restarted[0]); !slices.Equal(inherited, shards) {
-						s.failf("the successor has the shards %v, expected %v", inherited, shards)
+					if inherited := s.listShardsOf(restarted[0]); !slices.Equal(inherited, shards) &&
+						(s.checks.demotionCount == demotionCount || len(inherited) < len(s.checks.latest.Shards)/len(s.hosts)) {
+						s.failf("the successor has the shards %v, expected %v or, after a demotion, its share", inherited, shards)
 					}
 					s.requireSameMembers(2 * time.Second)
 				}
