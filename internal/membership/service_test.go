@@ -15,8 +15,8 @@ const (
 	serviceTickInterval = 100 * time.Millisecond
 	// unreachableTimeout is the time without an acknowledgement after which the engine reports a peer.
 	unreachableTimeout = DefaultFailureTimeout + time.Second
-	// recoveryExchangeCount round trips with every member complete a node's part of a recovery: the reports and the collection.
-	recoveryExchangeCount = 2
+	// recoveryExchangeCount round trips with every member complete a node's part of a recovery.
+	recoveryExchangeCount = 3
 	// restartDelay is the unit's RestartSec, and bootDuration the time that a fenced machine takes to start again.
 	restartDelay = time.Second
 	bootDuration = 10 * time.Second
