@@ -50,7 +50,11 @@ type arrivalCount struct {
 }
 
 func (p *pendingRequests) addRequest(request *wire.Request, added pendingRequest) {
-	p.insertRequest(request.ID, added)
+	indexedLimit := maxCopiedCount
+	if request.Replay != nil {
+		indexedLimit = maxReplayCopiedCount
+	}
+	p.insertRequest(request.ID, added, indexedLimit)
 	p.maxAnswerLength = max(p.maxAnswerLength, computeAnswerLength(request))
 	last := len(p.arrivals) - 1
 	if last >= 0 && compareArrivalSecond(p.arrivals[last], added.arrivalTime) == 0 {

@@ -5,6 +5,8 @@ const (
 	pendingRequestBytes = 48
 	// maxCopiedCount is the most entries that one step of the loop copies.
 	maxCopiedCount = 4096
+	// maxReplayCopiedCount takes its place for a replay, during which the node serves no other request of its clients.
+	maxReplayCopiedCount = 1 << 17
 )
 
 // requestTable maps a client's request IDs to its unanswered requests. A client may choose
@@ -32,10 +34,11 @@ func (t *requestTable) findRequest(id uint32) (request pendingRequest, isPending
 	return request, isPending
 }
 
-func (t *requestTable) insertRequest(id uint32, request pendingRequest) {
+// insertRequest indexes IDs below indexedLimit.
+func (t *requestTable) insertRequest(id uint32, request pendingRequest, indexedLimit int) {
 	t.count++
 	t.peakCount = max(t.peakCount, t.count)
-	if int(id) < min(2*t.peakCount, maxCopiedCount) { // The Go client's confirmed releases take IDs too.
+	if int(id) < min(2*t.peakCount, indexedLimit) { // The Go client's confirmed releases take IDs too.
 		for len(t.indexed) <= int(id) {
 			t.indexed = append(t.indexed, pendingRequest{})
 		}
@@ -73,11 +76,11 @@ func (t *requestTable) compact() {
 	var compacted requestTable
 	for id, request := range t.indexed {
 		if request.arrivalTime != 0 {
-			compacted.insertRequest(uint32(id), request)
+			compacted.insertRequest(uint32(id), request, maxCopiedCount)
 		}
 	}
 	for id, request := range t.hashed {
-		compacted.insertRequest(id, request)
+		compacted.insertRequest(id, request, maxCopiedCount)
 	}
 	*t = compacted
 }

@@ -13,9 +13,12 @@ const (
 	// A request counts as in flight for at most two periods, so that those which
 	// wait for a stalled master do not stop the ones for other masters.
 	inFlightPeriod = 5 * time.Millisecond
-	// The engine has at most one unanswered replay of a client's held locks for each capBytesPerReplay bytes of the cap,
-	// so that they leave the memory reserve to their groups.
-	capBytesPerReplay = 64 << 10
+	// A replay is in flight only briefly too, so the number of unanswered ones follows the round trip. A client has one for each
+	// capBytesPerReplay bytes of the cap at most. Above the shed watermark it has one for each capBytesPerTightReplay
+	// and at most maxTightReplayCount, so that they leave the memory reserve to their groups.
+	capBytesPerReplay      = 16 << 10
+	capBytesPerTightReplay = 64 << 10
+	maxTightReplayCount    = 3584
 )
 
 // inFlightCounter counts the requests of the present and the previous inFlightPeriod.
@@ -68,9 +71,18 @@ func (c *client) getLockAllowance(windowCount int) int {
 	allowance := max(min(shareCount-ownCount, windowCount-s.inFlight.getCount(period)), minWindowCount-ownCount, 0)
 	if c.resumption.phase == resumptionReplaying && c.resumption.ticketCount == 0 {
 		unansweredCount := c.pending.count - c.deferred.count
-		return min(allowance, max(int(c.daemon.capBytes.Load()/capBytesPerReplay)-unansweredCount, 0))
+		return min(allowance, max(c.daemon.computeReplayLimit()-unansweredCount, 0))
 	}
 	return allowance
+}
+
+// computeReplayLimit returns the number of unanswered replays of held locks that one client may have in the engine.
+func (d *Daemon) computeReplayLimit() int {
+	capBytes := d.capBytes.Load()
+	if d.engine.IsUnderPressure() {
+		return min(int(capBytes/capBytesPerTightReplay), maxTightReplayCount)
+	}
+	return int(capBytes / capBytesPerReplay)
 }
 
 // addInFlight records that the engine gets request.

@@ -41,6 +41,9 @@ func (e *Engine) NeedsBackpressure() bool {
 	return e.node.Network.IsThrottled() || e.rebalancer.NeedsBackpressure()
 }
 
+// IsUnderPressure reports whether the node's usage is above its shed watermark.
+func (e *Engine) IsUnderPressure() bool { return e.node.Memory.IsUnderPressure() }
+
 // DumpLocks finds the holders and waiters of a resource. The engine calls finish exactly once.
 func (e *Engine) DumpLocks(lockspace, name []byte, kind resource.Kind, finish func(wire.LockDump, error)) {
 	e.queries.DumpLocks(lockspace, name, kind, finish)

@@ -26,7 +26,7 @@ _MAX_RECONNECT_DELAY = 1.0
 _RESTART_TIMEOUT_FACTOR = 1.05
 _OVERDUE_FACTOR = 0.4
 _POLL_TIMEOUT = 1.0  # in seconds; bounds the delay of noticing a closed descriptor
-_MAX_UNANSWERED_COUNT = 2048  # of the replays of held locks
+_MAX_UNANSWERED_COUNT = 16384  # of the replays of held locks
 _CONNECTION_ERRORS = (OSError, EOFError, _wire.ProtocolError)
 
 

@@ -3,7 +3,9 @@ package session
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"math/bits"
+	"sync"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
@@ -12,7 +14,8 @@ import (
 
 const (
 	// replayWindowCount bounds the unanswered replays, and replayBatchCount those encoded in one critical section.
-	replayWindowCount = 3584
+	// The daemon reads only as many as its round trips and its memory call for.
+	replayWindowCount = 1 << 17
 	replayBatchCount  = 512
 	// lastingFlags are the flags of a lock request that apply as long as the lock is held.
 	lastingFlags = wire.FlagNotify | wire.FlagNotifyTry | wire.FlagValue | wire.FlagReclaimable
@@ -20,8 +23,14 @@ const (
 	replayKindMask = 1<<KindCount - 1
 )
 
-// heldReplay is the progress of the replay of the held locks.
+// heldReplay is the progress of the replay of the held locks. One goroutine sends them, and another reads the answers.
 type heldReplay struct {
+	// mutex guards the fields, and precedes the client's. changed is signaled when either goroutine may continue.
+	mutex   sync.Mutex
+	changed sync.Cond
+	// hasEnded is set once no more answers are read.
+	hasEnded bool
+
 	nextIndex       uint32
 	unansweredCount int
 	// keys is indexed by request ID, and is zero for one in freeIDs. The daemon finds low IDs without hashing.
@@ -29,8 +38,7 @@ type heldReplay struct {
 	// refusedKeys are sent again after retryDelay.
 	refusedKeys []uint32
 	retryDelay  time.Duration
-	// unsent is the end of output.
-	output, unsent []byte
+	output      []byte
 }
 
 // replaySession returns nil after EventResumed.
@@ -59,46 +67,81 @@ func (p *replayer) replaySession() error {
 
 func (p *replayer) replayHeldLocks() error {
 	p.handles = make([][KindCount]uint32, p.paused.recordCount)
-	var held heldReplay
-	for held.nextIndex < p.paused.recordCount || held.unansweredCount > 0 || len(held.refusedKeys) > 0 {
+	held := new(heldReplay)
+	held.changed.L = &held.mutex
+	go p.sendHeldLocks(held, p.connection, p.paused.recordCount)
+	held.mutex.Lock()
+	defer held.mutex.Unlock()
+	defer held.changed.Broadcast()
+	err := p.readHeldAnswers(held)
+	held.hasEnded = true
+	return err
+}
+
+// readHeldAnswers returns once all held locks are granted. The caller holds held.mutex, which it releases while it waits.
+func (p *replayer) readHeldAnswers(held *heldReplay) error {
+	for held.unansweredCount > 0 || held.hasUnsent(p.paused.recordCount) {
 		if held.unansweredCount == 0 {
-			time.Sleep(held.retryDelay)
-			held.retryDelay = 0
-		}
-		mayEncode := held.retryDelay == 0 && held.unansweredCount < replayWindowCount &&
-			(held.nextIndex < p.paused.recordCount || len(held.refusedKeys) > 0)
-		if len(held.unsent) == 0 && mayEncode {
-			p.encodeBatch(&held)
-		}
-		if len(held.unsent) > 0 {
-			held.unsent = held.unsent[p.connection.TryWrite(held.unsent):]
-		}
-		if len(held.unsent) == 0 && mayEncode {
+			held.changed.Broadcast()
+			held.changed.Wait()
 			continue
 		}
-		for hasEvent := true; hasEvent; hasEvent = p.hasEvent() {
-			frame, err := p.readEvent()
-			if frame != nil {
-				err = p.handleHeldEvent(&held, frame)
-			}
-			if err != nil {
-				return err
-			}
+		mustWait := !p.hasEvent()
+		if mustWait {
+			held.changed.Broadcast()
+			held.mutex.Unlock()
+		}
+		frame, err := p.readEvent()
+		if mustWait {
+			held.mutex.Lock()
+		}
+		if frame != nil {
+			err = p.handleHeldEvent(held, frame)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// encodeBatch fills held.unsent. After Close it skips the remaining locks, which releases them.
+func (h *heldReplay) hasUnsent(recordCount uint32) bool {
+	return h.nextIndex < recordCount || len(h.refusedKeys) > 0
+}
+
+// sendHeldLocks runs until held.hasEnded. After a refusal it waits for all answers, and then for the retry hint.
+func (p *replayer) sendHeldLocks(held *heldReplay, connection io.Writer, recordCount uint32) {
+	held.mutex.Lock()
+	defer held.mutex.Unlock()
+	for !held.hasEnded {
+		switch delay := held.retryDelay; {
+		case !held.hasUnsent(recordCount), held.unansweredCount >= replayWindowCount, delay > 0 && held.unansweredCount > 0:
+			held.changed.Wait()
+		case delay > 0:
+			held.retryDelay = 0
+			held.mutex.Unlock()
+			time.Sleep(delay)
+			held.mutex.Lock()
+		default:
+			p.encodeBatch(held)
+			held.changed.Broadcast()
+			held.mutex.Unlock()
+			_, _ = connection.Write(held.output) // The read then fails too.
+			held.mutex.Lock()
+		}
+	}
+}
+
+// encodeBatch fills held.output. After Close it skips the remaining locks, which releases them.
 func (p *replayer) encodeBatch(held *heldReplay) {
 	c := p.client
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	held.output = held.output[:0]
 	if c.err != nil {
 		held.nextIndex, held.refusedKeys = p.paused.recordCount, nil
 		return
 	}
-	held.output = held.output[:0]
 	for _, key := range held.refusedKeys {
 		p.encodeHeldLocks(held, key)
 	}
@@ -118,7 +161,6 @@ func (p *replayer) encodeBatch(held *heldReplay) {
 			p.encodeHeldLocks(held, held.nextIndex<<KindCount|kinds)
 		}
 	}
-	held.unsent = held.output
 }
 
 // encodeHeldLocks appends the replay that key names. The caller holds the mutex.

@@ -53,9 +53,10 @@ const (
 	// as many for the replies to the peer's, and as many again for input that the node cannot process yet.
 	creditsPerLink = 16
 	// The bounds of one part. Bulk traffic has less, so that it puts little in front of a request.
-	minCreditBytes     = 1536
-	maxCreditBytes     = 128 << 10
-	maxBulkCreditBytes = 32 << 10
+	minCreditBytes       = 1536
+	maxCreditBytes       = 128 << 10
+	maxBulkCreditBytes   = 32 << 10
+	maxReplayCreditBytes = 2 << 20
 	// chargeBytes is the granularity with which credit returns.
 	chargeBytes = 512
 )
@@ -75,10 +76,14 @@ type credit struct {
 	requestedOffset uint64
 }
 
-func (c *credit) setLimit(linkBytes int64) {
+// setLimit gives the replays of a successor a whole part, since they need all of a long link and its node sends no other request.
+func (c *credit) setLimit(linkBytes int64, isReplaying bool) {
 	part := int32(min(max(linkBytes/creditsPerLink, minCreditBytes), maxCreditBytes))
 	c.limits = [classCount]int32{
 		Request: part, Urgent: part, Notice: part, Bulk: min(part, maxBulkCreditBytes), Reply: 4 * part,
+	}
+	if isReplaying {
+		c.limits[Request] = int32(min(max(linkBytes/creditsPerLink, minCreditBytes), maxReplayCreditBytes))
 	}
 }
 

@@ -27,7 +27,8 @@ type Changes struct {
 
 // SetView makes the links match next. Unless the epoch or the worker capacity changes, it visits only the changed workers.
 func (n *Network) SetView(next *view.View) (servers, workers Changes) {
-	previous, previousCapacity := n.view, n.workerCapacity
+	previous, previousCapacity, wasReplaying := n.view, n.workerCapacity, n.isReplaying
+	n.isReplaying = next.FindPredecessor(n.self) != nil
 	n.view, n.ownCapBytes = next, next.FindMember(n.self).CapBytes
 	if n.WorkerVersion = max(n.WorkerVersion, next.Workers.Version()); next.Workers.Find(n.self) == nil {
 		n.workerCapacity = placement.ComputeWorkerCapacity(next.Workers.Len(), n.workerCapacity)
@@ -49,7 +50,7 @@ func (n *Network) SetView(next *view.View) (servers, workers Changes) {
 	for before, after := range next.Workers.ListChanges(previous.Workers) {
 		n.updateMember(before, after, &workers)
 	}
-	if next.Epoch != previous.Epoch || n.workerCapacity != previousCapacity {
+	if next.Epoch != previous.Epoch || n.workerCapacity != previousCapacity || n.isReplaying != wasReplaying {
 		n.sortMembers()
 	}
 	if servers.HasRemoved || workers.HasRemoved {
@@ -136,11 +137,11 @@ func (m *member) updateCredit() {
 	n := m.network
 	serverCount := len(n.view.Members)
 	if n.view.Workers.Find(n.self) == nil {
-		m.setLimit(placement.ComputeLinkBytes(min(n.ownCapBytes, m.capBytes), serverCount+n.workerCapacity))
+		m.setLimit(placement.ComputeLinkBytes(min(n.ownCapBytes, m.capBytes), serverCount+n.workerCapacity), n.isReplaying)
 		return
 	}
 	m.setLimit(min(placement.ComputeLinkBytes(n.ownCapBytes, serverCount),
-		placement.ComputeLinkBytes(m.capBytes, serverCount+m.peerWorkerCapacity)))
+		placement.ComputeLinkBytes(m.capBytes, serverCount+m.peerWorkerCapacity)), n.isReplaying)
 }
 
 // GetWorkerCapacity returns a bound on the number of workers. On a worker it is the last that a server has reported.

@@ -70,6 +70,8 @@ type Network struct {
 	// Demoted lists the demoted servers of the view, and Replaced the servers and workers that have a successor.
 	Demoted, Replaced  []view.MemberID
 	demotedWorkerCount int
+	// isReplaying is set while the node has a predecessor.
+	isReplaying bool
 	// silenceCheckAt is zero while no request is unanswered.
 	silenceCheckAt time.Duration
 
