@@ -49,7 +49,10 @@ var (
 )
 
 // pressureSource is the part of the engine that the scheduler uses.
-type pressureSource interface{ NeedsBackpressure() bool }
+type pressureSource interface {
+	NeedsBackpressure() bool
+	IsUnderPressure() bool
+}
 
 // scheduler is guarded by Daemon.mutex.
 type scheduler struct {

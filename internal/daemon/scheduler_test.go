@@ -32,6 +32,7 @@ func (c *testClient) sendFrames(frames []byte) {
 type fakePressure bool
 
 func (f fakePressure) NeedsBackpressure() bool { return bool(f) }
+func (f fakePressure) IsUnderPressure() bool   { return bool(f) }
 
 // serveFrames runs many iterations for frames of the newest session, at one time. The caller holds the mutex.
 func serveFrames(node *Daemon, socket *testClient, frames []byte) *client {

@@ -79,7 +79,7 @@ func (c *client) getLockAllowance(windowCount int) int {
 // computeReplayLimit returns the number of unanswered replays of held locks that one client may have in the engine.
 func (d *Daemon) computeReplayLimit() int {
 	capBytes := d.capBytes.Load()
-	if d.engine.IsUnderPressure() {
+	if d.scheduler.pressure.IsUnderPressure() {
 		return min(int(capBytes/capBytesPerTightReplay), maxTightReplayCount)
 	}
 	return int(capBytes / capBytesPerReplay)
