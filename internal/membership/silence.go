@@ -199,6 +199,7 @@ func (c *coordinator) checkFailureDomain(silentID view.MemberID) {
 	for index := range c.getState().Members {
 		if member := &c.getState().Members[index]; (member.Rack != "" || member.Site != "") && c.mayFailTogether(member.ID, silentID) {
 			c.startSilenceChecks(member.ID)
+			c.wakeAt(c.now + c.timing.ping)
 		}
 	}
 }
@@ -218,7 +219,7 @@ func (c *coordinator) runSilenceChecks() {
 	c.silenceChecks = slices.DeleteFunc(c.silenceChecks, func(check silenceCheck) bool {
 		return c.now >= check.expiryTime || check.isAnswered && c.now >= check.StartTime+c.timing.ping
 	})
-	for index := 0; index < len(c.silenceChecks); index++ { // checkFailureDomain appends
+	for index := range c.silenceChecks {
 		check := &c.silenceChecks[index]
 		switch deadline := check.StartTime + c.timing.ping; {
 		case check.isAnswered || check.isOverdue:
