@@ -8,7 +8,7 @@ watermarks. It counts a drained node's mastered bytes in full, because the hando
 
 That alone left 19 of 15,868 requests refused, with a limit of 95%: single targets filled beyond the watermark, which also falls when the drained
 nodes leave. A veto at 97.5% of the present watermark left 60. So a target now takes groups up to 95% of its later watermark, and the reserve
-only once the drain has made no progress for 0.2 s.
+only once the drain has made no progress for 0.2 s. One run then refused none of 15,850 requests.
 
 A drain that does not fit waits instead of failing, since the other drains' jobs release memory as they end. Idle cached locks count as used,
 so a small cluster with full caches can defer a drain that would fit. A stop of the daemon overrides the check.

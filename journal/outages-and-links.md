@@ -25,8 +25,13 @@ Three more causes showed among 60 seeds, each in one or two:
 - A member that missed one gap of 1.5 s was dead 3 s after the others' return, in the middle of the next cut. It now waits with those that are cut off again.
 - In a rack of two or three, which is no mass failure, a neighbor's answers vouched for the cut-off node. That now takes a third of the members, or more than such a rack has.
 
-With real daemons on cores that were 95% busy, coordinators handed over to each other 17 times in 22 s while the rack made its
-handshakes, and each election restarted those. So no miss causes a handover while others of the same outage get through.
+With real daemons on cores that were 95% busy, coordinators handed over to each other 17 times in 26 s while the rack made its
+handshakes, and each election restarted those. So no miss causes a handover while others of the same outage get through, or in a term's first 3 s.
+
+The original script, with 48 real daemons on 3 or 4 shared cores, still failed in all 7 runs. The cores were 81 to 98% busy, and 1 to 14 rack nodes were fenced; one run also
+lost a node outside the rack. In the logs that were kept, the voters themselves lose their quorum for seconds, and every verdict is for a missing lease, none for a link.
+da295f6 lost 9 nodes in one such run. With 22 daemons neither lost any. No run had idle cores, so the script has not confirmed the fix.
+Each cut ends the busy lock connections, and their handshakes are the probable cause of that load.
 
 ## One side
 
@@ -34,3 +39,4 @@ Each link compared its two ends' failures, which are equal in such a partition a
 an unlabeled cluster, or a fault that follows no label. The first verdict now marks the members that its dead end could not reach, and
 an end that misses two of those loses against one that misses none. Two, because the first verdict may have spared a single faulty node. The
 rule ends when the other end has twice as many failures, since two spared nodes that fail next would otherwise take every peer with them.
+With real daemons, two racks of 10 then lost exactly 10 nodes in both runs.

@@ -3,6 +3,8 @@
 With boots spread over 60 s, the agents powered off 19 of 32 machines, because `restart_timeout` counted 18 s from the voters' start.
 No lock is granted until every machine has returned or is fenced, so a longer wait has a price.
 
+The table is reasoned, except for its first cell and its last row. With the chosen rule, 32 real daemons had their first grant after 61.5 s.
+
 | Rule | Boots over 60 s | One machine never returns | Voters 150 s ahead of the rest |
 |---|---|---|---|
 | 18 s from the start | 19 of 32 powered off | 18 s | All powered off |
