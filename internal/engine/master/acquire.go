@@ -36,7 +36,7 @@ func (m *Master) receiveAcquisition(cell arena.Cell, groupCopy *Copy, owner view
 	if len(m.parked.lists) > 0 && m.findParkedPredecessors(cell, message, &key) {
 		m.park(key, owner, message, waitCondition{})
 		m.shortenParkedList(key)
-	} else if cause := m.acquire(cell, groupCopy, owner, message, false); cause.isPresent {
+	} else if cause := m.acquire(cell, groupCopy, owner, message, nil); cause.isPresent {
 		m.park(key, owner, message, cause)
 	}
 }
@@ -53,9 +53,9 @@ var answerOutcomes = [...]peer.Outcome{
 	locktable.Refused:    peer.OutcomeRefused,
 }
 
-// acquire decides and answers a request, or returns what keeps it from being decided.
+// acquire decides and answers a request, or returns what keeps it from being decided. parked is nil for a new one.
 func (m *Master) acquire(
-	cell arena.Cell, groupCopy *Copy, owner view.MemberID, message *peer.Acquire, wasParked bool,
+	cell arena.Cell, groupCopy *Copy, owner view.MemberID, message *peer.Acquire, parked *parkedRequest,
 ) waitCondition {
 	switch {
 	case !m.IsPurging():
@@ -65,12 +65,12 @@ func (m *Master) acquire(
 		return waitCondition{isPresent: true, list: &m.parked.forPurge}
 	}
 	var answer peer.Answer // a composite literal would be built and then copied
-	answer.LockAddress, answer.WasParked = getFirstAddress(message), wasParked
+	answer.LockAddress, answer.WasParked = getFirstAddress(message), parked != nil
 	answer.SetMode(&message.Acquisition, message.Items[0].Mode)
-	switch cause := m.prepareGroup(cell, groupCopy, owner, &message.Acquisition, &answer); {
+	switch cause := m.prepareGroup(cell, groupCopy, owner, &message.Acquisition, parked, &answer); {
 	case cause.lacksMemory:
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitParking
-	case cause.isRevocation && !wasParked && m.mustPostponeWriter(&message.Acquisition):
+	case cause.isRevocation && parked == nil && m.mustPostponeWriter(&message.Acquisition):
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitParking // without a retry hint
 		answer.Put(m.Network.Allocate(owner, network.Reply, network.Immediate, answer.Len()))
 		return waitCondition{}
@@ -97,7 +97,7 @@ func (m *Master) acquire(
 // prepareGroup applies the group's claim, seal and delegations to a request.
 // It sets the answer's outcome if the request does not reach the lock table.
 func (m *Master) prepareGroup(
-	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
+	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, parked *parkedRequest, answer *peer.Answer,
 ) (cause waitCondition) {
 	if m.IsPartial(cell) {
 		if partial := m.findPartial(cell); !m.canServePartially(cell, partial, owner, acquisition) {
@@ -130,7 +130,7 @@ func (m *Master) prepareGroup(
 		cause = m.prepareRequest(cell, current, owner, acquisition, answer)
 		m.chargeCopy(cell, groupCopy, previousLength)
 	}
-	if !cause.isPresent && m.Network.HasSilentMembers() && m.isBlockedBySilentHolder(cell, owner, acquisition) {
+	if !cause.isPresent && m.Network.HasSilentMembers() && m.isBlockedBySilentHolder(cell, owner, acquisition, parked) {
 		return waitCondition{isPresent: true, isSilent: true, list: &m.parked.forSilentHolders}
 	}
 	if m.Table.HasValues() && !cause.isPresent && answer.Outcome == peer.OutcomeGranted {

@@ -3,6 +3,7 @@ package master
 import (
 	"container/list"
 	"slices"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
@@ -35,10 +36,11 @@ type waitCondition struct {
 }
 
 type parkedRequest struct {
-	owner   view.MemberID
-	message peer.Acquire
-	key     parkedKey
-	element *list.Element
+	owner    view.MemberID
+	message  peer.Acquire
+	key      parkedKey
+	element  *list.Element
+	parkedAt time.Duration
 	// lookupToken is that of the lookup that has carried the request, or zero.
 	lookupToken uint32
 }
@@ -111,7 +113,7 @@ func (m *Master) park(key parkedKey, owner view.MemberID, message *peer.Acquire,
 	}
 	m.Cells.ReserveHeap(parkedCells)
 	m.Network.Acknowledge(owner)
-	request := &parkedRequest{owner: owner, message: *message, key: key}
+	request := &parkedRequest{owner: owner, message: *message, key: key, parkedAt: m.Now}
 	request.message.File.Leaf = slices.Clone(message.File.Leaf)
 	for index := range message.ItemCount {
 		m.parked.byLock[request.getLock(index)] = request
@@ -164,7 +166,7 @@ func (m *Master) wakeParked(keys *[]parkedKey) {
 // that has a position in the queue, so it is decided out of turn if it can be.
 func (m *Master) refuseUnparked(key parkedKey, owner view.MemberID, message *peer.Acquire) {
 	cell, groupCopy := m.FindActiveCopy(message.Reference)
-	if key.fileIndex != message.File.Index || m.acquire(cell, groupCopy, owner, message, false).isPresent {
+	if key.fileIndex != message.File.Index || m.acquire(cell, groupCopy, owner, message, nil).isPresent {
 		refusal := peer.Answer{
 			LockAddress: getFirstAddress(message), Outcome: peer.OutcomeRefused, Limit: peer.LimitParking,
 		}
@@ -229,7 +231,7 @@ func (m *Master) answerFirstParked(requests *parkedList) (cause waitCondition) {
 	request, _ := requests.Front().Value.(*parkedRequest)
 	cell, groupCopy := m.findServedCopy(request.owner, request.message.Reference)
 	if groupCopy != nil && m.IsAlive(request.owner) {
-		cause = m.acquire(cell, groupCopy, request.owner, &request.message, true)
+		cause = m.acquire(cell, groupCopy, request.owner, &request.message, request)
 	}
 	if !cause.isPresent {
 		m.dropParked(request.owner, getFirstAddress(&request.message))

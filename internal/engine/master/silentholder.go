@@ -11,17 +11,29 @@ import (
 
 // A request that a silent node's lock blocks may wait until that node's fence. In the queue it would block every later
 // request that conflicts with it, so it is parked without a ticket, and queued when the node answers or is fenced.
+// A node that falls silent much later does not keep it parked. In churn, some reader of a popular file is always silent.
 
-// maxHolderCheckCount bounds the holders that one request examines.
-const maxHolderCheckCount = 2048
+const (
+	// maxHolderCheckCount bounds the holders that one request examines.
+	maxHolderCheckCount = 2048
+	// A holder's silence counts if it has begun within FailureTimeout / lateSilenceDivisor of the request's parking.
+	lateSilenceDivisor = 2
+)
 
-func (m *Master) isBlockedBySilentHolder(cell arena.Cell, owner view.MemberID, request *peer.Acquisition) (isBlocked bool) {
+func (m *Master) isBlockedBySilentHolder(
+	cell arena.Cell, owner view.MemberID, request *peer.Acquisition, parked *parkedRequest,
+) (isBlocked bool) {
 	if request.IsTry && len(m.Network.Replaced) == 0 || !m.canAdmit(owner, request, parkedCells+parkedListCells) {
 		return false
 	}
 	isSilent := func(holder *locktable.Lock) bool {
-		// A try-lock waits only for a lock whose release may have been lost with its daemon.
-		return holder.Owner != owner && m.Network.IsSilent(holder.Owner) && (!request.IsTry || m.IsReplaced(holder.Owner))
+		switch {
+		case holder.Owner == owner || !m.Network.IsSilent(holder.Owner):
+			return false
+		case request.IsTry: // It waits only for a lock whose release may have been lost with its daemon.
+			return m.IsReplaced(holder.Owner)
+		}
+		return parked == nil || m.Network.GetSilenceStart(holder.Owner) <= parked.parkedAt+m.FailureTimeout/lateSilenceDivisor
 	}
 	for _, item := range request.Items[:request.ItemCount] {
 		if known := m.Table.FindLock(cell, owner, item.LockID); known != 0 {

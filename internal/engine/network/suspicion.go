@@ -100,6 +100,11 @@ func (n *Network) IsSilent(id view.MemberID) bool {
 	return found != nil && found.isSilent()
 }
 
+// GetSilenceStart returns the time since which IsSilent has held for id.
+func (n *Network) GetSilenceStart(id view.MemberID) time.Duration {
+	return n.findMember(id).silentSince
+}
+
 func (m *member) isSilent() bool { return m.isDemoted || m.silentCheckCount >= suspectCheckCount }
 
 // startSilence precedes each change that may make the member silent.
