@@ -43,6 +43,7 @@ type fileSystem struct {
 	handover   handoverListener
 	localLocks localLocks
 	missing    missingNameCache
+	scans      scanPrefetcher
 	// lostLocks has the records that earlier mounts have left.
 	lostLocks atomic.Pointer[[]lostLocks]
 	// refusedHolders has the process IDs that hasLostLock has reported.

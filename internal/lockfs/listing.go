@@ -101,20 +101,30 @@ func readLockspace(path string) (string, error) {
 
 // readDirectoryEntries omits "." and "..". Unlike a stat of each file, it takes no lock from their writers.
 func readDirectoryEntries(path string) (entries []fuse.DirEntry, err error) {
+	err = visitDirectoryEntries(path, func(entry fuse.DirEntry) bool {
+		entries = append(entries, entry)
+		return true
+	})
+	return entries, err
+}
+
+func visitDirectoryEntries(path string, visit func(fuse.DirEntry) (mustContinue bool)) error {
 	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer closeDescriptor(descriptor)
-	for buffer := new(direntBuffer); ; {
+	buffer, _ := direntBuffers.Get().(*direntBuffer)
+	defer direntBuffers.Put(buffer)
+	for {
 		length, err := unix.Getdents(descriptor, buffer[:maxDirentBytes])
 		if length <= 0 {
-			return entries, err
+			return err
 		}
 		for offset := 0; offset < length; {
 			var entry fuse.DirEntry
-			if offset += entry.Parse(buffer[offset:]); entry.Name != "." && entry.Name != ".." {
-				entries = append(entries, entry)
+			if offset += entry.Parse(buffer[offset:]); entry.Name != "." && entry.Name != ".." && !visit(entry) {
+				return nil
 			}
 		}
 	}

@@ -112,6 +112,9 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 	} else if result.isAlias {
 		return fs.reportAlias(child, out)
 	}
+	if fs.isUncached(child) && !fs.moves.isOwnThread(l.from.threadID) {
+		fs.scans.observeLookup(l.entryName, child, l.header.Caller)
+	}
 	isWatched := fs.moves.watchDirectory(child, l.header.Caller)
 	// A request for the name lock would end the wait of the node whose rename this mount is following.
 	isCacheable := l.header.NodeId == l.parent.id && !fs.moves.isOwnThread(l.from.threadID) &&

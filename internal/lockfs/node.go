@@ -399,7 +399,7 @@ func (fs *fileSystem) closeIdleDescriptors(start, end time.Time) {
 	}
 }
 
-// expireDescriptors applies descriptorTimeout, and the timeout of missing names, until the mount stops.
+// expireDescriptors applies descriptorTimeout, and the timeouts of missing names and scans, until the mount stops.
 func (fs *fileSystem) expireDescriptors() {
 	ticker := time.NewTicker(descriptorTimeout / 2)
 	defer ticker.Stop()
@@ -413,5 +413,6 @@ func (fs *fileSystem) expireDescriptors() {
 		fs.closeIdleDescriptors(start, end)
 		start = end
 		fs.missing.deleteExpiredRecords()
+		fs.scans.deleteIdleScans()
 	}
 }

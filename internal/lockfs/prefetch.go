@@ -15,29 +15,49 @@ const prefetchFrameCount = 2
 // try-locks, which do not disturb a node that is writing those frames.
 func (fs *fileSystem) prefetchNextFrames(parent *node, name string) {
 	name, isFrame := getNextFrameName(name)
-	if !isFrame || fs.referenceWithDescriptor(parent, 0) != nil {
+	if !isFrame || fs.scans.isScanning(parent) || fs.referenceWithDescriptor(parent, 0) != nil {
 		return
 	}
 	defer fs.dropReference(parent)
-	pins, isPinned := fs.tryPinLocks(claimMeta(parent, loftlock.PR))
-	if !isPinned {
-		return
-	}
-	defer pins.unpinAll()
+	var names []string
 	for range prefetchFrameCount {
-		frame, err := fs.findChild(parent, name, new(unix.Statx_t))
-		if err != nil {
-			return
-		}
-		if frame.isRegular() {
-			fs.mutex.Lock()
-			frame.isPrefetched = frame.lookupCount == 0
-			fs.mutex.Unlock()
-			fs.requestLocks(append(claimAttributes(frame), claimOpen(frame, false)), (*lockcache.Entry).Prefetch)
-		}
-		fs.dropReference(frame)
+		names = append(names, name)
 		name, _ = getNextFrameName(name)
 	}
+	fs.prefetchFiles(parent, names, true)
+}
+
+// prefetchFiles sends try-locks for the lookups of names in parent, and if willOpen also for reading the files. It stops at
+// a missing name, or if the lock of parent is not cached. The caller has a reference to parent.
+func (fs *fileSystem) prefetchFiles(parent *node, names []string, willOpen bool) (isComplete bool) {
+	pins, isPinned := fs.tryPinLocks(claimMeta(parent, loftlock.PR))
+	if !isPinned {
+		return false
+	}
+	defer pins.unpinAll()
+	var claims []claim
+	isComplete = true
+	for _, name := range names {
+		if fs.source.isHiddenName(name) {
+			continue
+		}
+		child, err := fs.findChild(parent, name, new(unix.Statx_t))
+		if isComplete = err == nil; !isComplete {
+			break
+		}
+		defer fs.dropReference(child)
+		fs.mutex.Lock()
+		child.isPrefetched = child.lookupCount == 0
+		if child.isPrefetched && !isEntryContended(parent, child) {
+			claims = append(claims, claimName(child, loftlock.PR))
+		}
+		fs.mutex.Unlock()
+		if claims = append(claims, claimAttributes(child)...); willOpen && child.isRegular() {
+			claims = append(claims, claimOpen(child, false))
+		}
+	}
+	fs.requestLocks(claims, (*lockcache.Entry).Prefetch)
+	return isComplete
 }
 
 // getNextFrameName increments the last run of two or more digits in name.

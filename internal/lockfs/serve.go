@@ -449,6 +449,7 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 		retainedInodes:     map[int]loftlock.Resource{},
 	}
 	fs.entries.fs, fs.hidden.fs, fs.moves.fs, fs.moves.mountpoint = fs, fs, fs, options.Mountpoint
+	fs.scans = scanPrefetcher{fs: fs, byDirectory: map[*node]*directoryScan{}}
 	fs.missing = missingNameCache{fs: fs, byDirectory: map[*node]*missingNames{}}
 	fs.handover.settings = mountSettings{handoverVersion, options.Source, fs.lockspace, socketPath, options.AllowOther}
 	fs.advisory.interrupted = interruptedCalls{byKey: map[callKey]*interruptedCall{}, reservations: map[*reservation]*node{}}

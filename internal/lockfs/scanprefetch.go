@@ -1,0 +1,176 @@
+package lockfs
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/scanorder"
+)
+
+// The first lookup of a file waits for its locks. If a program visits the files of a directory in order, as `ls -l`, rsync
+// and git do, the mount requests those of the next files meanwhile.
+
+const (
+	// scanTimeout is how long the record of a directory outlasts its last lookup.
+	scanTimeout = 2 * time.Second
+	// These bound the memory of the records.
+	maxScanCount          = 256
+	maxScanEntryCount     = 1 << 17
+	maxAllScansEntryCount = 2 * maxScanEntryCount
+	// maxUnlistedScanBytes bounds the size of a directory that is read although no program has listed it.
+	maxUnlistedScanBytes = 64 << 10
+	// scanBatchSize is the number of files for which the directory's lock stays pinned.
+	scanBatchSize = 32
+	// scanCacheDivisor keeps the prefetched files from evicting each other.
+	scanCacheDivisor = 8
+)
+
+// scanPrefetcher finds the scans among the lookups.
+type scanPrefetcher struct {
+	fs *fileSystem
+	// mutex guards the fields below and the records. It is not held together with fileSystem.mutex.
+	mutex       sync.Mutex
+	byDirectory map[*node]*directoryScan
+	entryCount  int
+}
+
+// directoryScan has the recent lookups in one directory of files that were not cached.
+type directoryScan struct {
+	samples [scanorder.SampleCount]string
+	// lookupCount must reach nextAttemptCount before the next attempt to recognize an order, which reads the directory.
+	lookupCount, nextAttemptCount int
+	lookupTime                    time.Time
+	// order is nil unless the last lookups have followed one, through entryCount entries.
+	order      *scanorder.Scan
+	entryCount int
+	// previousChild is the file of the lookup before the last.
+	previousChild, lastChild *node
+	isRunning                bool
+}
+
+// observeLookup follows the lookup of child, which has no locks or only prefetched ones. The caller has a reference to the parent.
+func (p *scanPrefetcher) observeLookup(name entryName, child *node, user fuse.Caller) {
+	p.mutex.Lock()
+	scan := p.byDirectory[name.parent]
+	if scan == nil && len(p.byDirectory) < maxScanCount {
+		scan = &directoryScan{nextAttemptCount: scanorder.SampleCount}
+		p.byDirectory[name.parent] = scan
+	}
+	if scan == nil || scan.lastChild == child {
+		p.mutex.Unlock()
+		return
+	}
+	copy(scan.samples[:], scan.samples[1:])
+	scan.samples[len(scan.samples)-1], scan.lookupTime = name.name, time.Now()
+	scan.previousChild, scan.lastChild = scan.lastChild, child
+	if scan.lookupCount++; scan.order != nil && !scan.order.Advance(name.name) {
+		p.setOrder(scan, nil, 0)
+	}
+	var names []string
+	mustRecognize := scan.order == nil && scan.lookupCount >= scan.nextAttemptCount
+	if !scan.isRunning && scan.order != nil {
+		names = scan.order.TakeNames(p.fs.maxIdleCount / scanCacheDivisor)
+	}
+	mustRun := !scan.isRunning && (mustRecognize || len(names) > 0)
+	scan.isRunning = scan.isRunning || mustRun
+	p.mutex.Unlock()
+	if mustRun {
+		p.fs.startWithReference(name.parent, func() { p.fs.gate.runTask(func() { p.runScan(name.parent, scan, names, user) }) })
+	}
+}
+
+// setOrder needs the mutex.
+func (p *scanPrefetcher) setOrder(scan *directoryScan, order *scanorder.Scan, entryCount int) {
+	p.entryCount -= scan.entryCount
+	if order == nil || p.entryCount+entryCount > maxAllScansEntryCount {
+		order, entryCount, scan.nextAttemptCount = nil, 0, 4*scan.lookupCount
+	}
+	scan.order, scan.entryCount = order, entryCount
+	p.entryCount += entryCount
+}
+
+// runScan prefetches names, or first tries to recognize the order if there are none.
+func (p *scanPrefetcher) runScan(directory *node, scan *directoryScan, names []string, caller fuse.Caller) {
+	fs, user := p.fs, credentials{}
+	if fs.source.isNFS {
+		user = fs.readCredentials(caller)
+	}
+	_ = user.run(func() error { // The lookups report any failure.
+		if len(names) == 0 {
+			names = p.recognizeOrder(directory, scan)
+		}
+		p.mutex.Lock()
+		previous := scan.previousChild
+		p.mutex.Unlock()
+		fs.mutex.Lock()
+		opensFiles := previous.wasOpened
+		fs.mutex.Unlock()
+		for len(names) > 0 && fs.prefetchFiles(directory, names[:min(len(names), scanBatchSize)], opensFiles) {
+			names = names[min(len(names), scanBatchSize):]
+		}
+		return nil
+	})
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	scan.isRunning = false
+}
+
+// recognizeOrder returns the first names to prefetch. It needs no lock, since an outdated listing only causes a wrong guess.
+func (p *scanPrefetcher) recognizeOrder(directory *node, scan *directoryScan) (names []string) {
+	p.fs.mutex.Lock()
+	isListed := directory.listing != nil || directory.handleCount > 0
+	p.fs.mutex.Unlock()
+	var entries []scanorder.Entry
+	var stat unix.Statx_t
+	if isListed || readStatWithFlags(directory.descriptor, "", p.fs.source.getStatFlags(), &stat) == nil && stat.Size <= maxUnlistedScanBytes {
+		_ = visitDirectoryEntries(directory.getPath()+"/.", func(entry fuse.DirEntry) (mustContinue bool) { // A part is useful too.
+			entries = append(entries, scanorder.Entry{Name: entry.Name, Inode: entry.Ino})
+			return len(entries) < maxScanEntryCount
+		})
+	}
+	p.mutex.Lock()
+	samples := scan.samples
+	p.mutex.Unlock()
+	order := scanorder.Recognize(entries, samples)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if order != nil && scan.samples != samples {
+		order.SkipTo(scan.samples[len(samples)-1])
+	}
+	if p.setOrder(scan, order, len(entries)); scan.order == nil {
+		return nil
+	}
+	return order.TakeNames(p.fs.maxIdleCount / scanCacheDivisor)
+}
+
+// isScanning reports whether the lookups in directory follow a recognized order.
+func (p *scanPrefetcher) isScanning(directory *node) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	scan := p.byDirectory[directory]
+	return scan != nil && scan.order != nil
+}
+
+// deleteIdleScans applies scanTimeout.
+func (p *scanPrefetcher) deleteIdleScans() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for directory, scan := range p.byDirectory {
+		if !scan.isRunning && time.Since(scan.lookupTime) > scanTimeout {
+			p.setOrder(scan, nil, 0)
+			delete(p.byDirectory, directory)
+		}
+	}
+}
+
+// isUncached reports whether a lookup of child would wait for its locks, or would have without a prefetch.
+func (fs *fileSystem) isUncached(child *node) bool {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	entry := child.locks[metaSlot].Load()
+	return child.isPrefetched || entry == nil || entry.Mode() == loftlock.NoMode
+}

@@ -1,0 +1,48 @@
+package lockfs
+
+import (
+	"fmt"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/scanorder"
+)
+
+func TestScanPrefetchesLocks(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	client, attempt := clustertest.Dial(t, f.cluster, 1), 0
+	var names []string
+	for letter := 'a'; letter <= 'z'; letter++ {
+		names = append(names, string(letter))
+	}
+	isLocked := func(name string) bool {
+		dump, err := f.getLocks(client, f.getResource(inodeFamily, name, loftlock.Write))
+		return err == nil && len(dump.Granted) > 0
+	}
+	// A scan that stalls for scanTimeout starts again, so a further directory is tried.
+	var directory string
+	var paths []string
+	predictedName := names[scanorder.SampleCount+1]
+	clustertest.WaitUntil(t, "a later file is locked", func() bool {
+		if attempt++; attempt%100 == 1 {
+			directory = fmt.Sprint("scan", attempt)
+			paths = f.makeDirectory(directory, names...)
+			for _, name := range names[:scanorder.SampleCount] {
+				f.getStat(paths[0] + "/" + name)
+			}
+		}
+		return isLocked(directory + "/" + predictedName)
+	})
+	if isLocked(directory + "/z") {
+		t.Error("the last file is locked: expected it to be beyond the first window")
+	}
+	f.writeFile(paths[1]+"/"+predictedName, "changed")
+	f.check(unix.Unlink(paths[1] + "/" + names[scanorder.SampleCount]))
+	f.expectContent(paths[0]+"/"+predictedName, "changed")
+	f.expectError("stat", unix.Stat(paths[0]+"/"+names[scanorder.SampleCount], new(unix.Stat_t)), unix.ENOENT)
+}
