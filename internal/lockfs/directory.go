@@ -101,6 +101,7 @@ func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 			if fs.hidden.isRemoved(target) {
 				return unix.ENOENT
 			}
+			defer fs.pathChecks.invalidate(target)
 			if err := unix.Linkat(unix.AT_FDCWD, target.getPath(), parent.descriptor, name,
 				unix.AT_SYMLINK_FOLLOW); err != nil {
 				return err

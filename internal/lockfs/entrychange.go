@@ -313,6 +313,9 @@ func (c *entryChange) apply() error {
 	} else {
 		err = change()
 	}
+	for _, child := range c.children {
+		fs.pathChecks.invalidate(child)
+	}
 	if err != nil {
 		return err
 	}

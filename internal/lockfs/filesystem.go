@@ -36,14 +36,15 @@ type fileSystem struct {
 	monitor    sourceMonitor
 	calls      callTable
 	entries    entryCache
+	missing    missingNameCache
+	scans      scanPrefetcher
+	pathChecks pathCheckCache
 	moves      moveTracker
 	hidden     hiddenFiles
 	uses       useTable
 	gate       gate
 	handover   handoverListener
 	localLocks localLocks
-	missing    missingNameCache
-	scans      scanPrefetcher
 	// lostLocks has the records that earlier mounts have left.
 	lostLocks atomic.Pointer[[]lostLocks]
 	// refusedHolders has the process IDs that hasLostLock has reported.

@@ -253,6 +253,9 @@ func (fs *fileSystem) handleRevocation(entry *lockcache.Entry, reason lockcache.
 			fs.prepareRemoteRemoval(key.node)
 		}
 	}
+	if key.slot == nameSlot || key.slot == metaSlot && !key.node.isDirectory() {
+		fs.pathChecks.invalidate(key.node)
+	}
 	switch key.slot {
 	case nameSlot:
 		fs.entries.invalidateEntries(key.node)

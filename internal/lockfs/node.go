@@ -77,7 +77,9 @@ type node struct {
 	removalTimer *time.Timer
 	removalTime  time.Time
 	isPruned     bool
-	lastUnlink   atomic.Pointer[ownUnlink]
+	// pathCheck belongs to pathCheckCache.
+	pathCheck  atomic.Uint64
+	lastUnlink atomic.Pointer[ownUnlink]
 
 	locks       [slotCount]atomic.Pointer[lockcache.Entry]
 	cache       kernelCache
@@ -138,6 +140,15 @@ func (fs *fileSystem) openPath(parent *node, name string, stat *unix.Statx_t) (i
 
 // findChild returns a reference to the node of name in parent and fills stat.
 func (fs *fileSystem) findChild(parent *node, name string, stat *unix.Statx_t) (*node, error) {
+	return fs.referenceChild(parent, name, stat, true)
+}
+
+// peekChild is findChild for a caller that a local rename can overtake. It keeps the name that a known node has.
+func (fs *fileSystem) peekChild(parent *node, name string, stat *unix.Statx_t) (*node, error) {
+	return fs.referenceChild(parent, name, stat, false)
+}
+
+func (fs *fileSystem) referenceChild(parent *node, name string, stat *unix.Statx_t, replacesName bool) (*node, error) {
 	descriptor, err := fs.openPath(parent, name, stat)
 	if err != nil {
 		return nil, err
@@ -155,7 +166,9 @@ func (fs *fileSystem) findChild(parent *node, name string, stat *unix.Statx_t) (
 	if child.descriptor == noDescriptor {
 		child.descriptor, descriptor = descriptor, noDescriptor
 	}
-	child.parent, child.name = parent, name
+	if replacesName || child.parent == nil && child != fs.root {
+		child.parent, child.name = parent, name
+	}
 	fs.addReference(child)
 	fs.mutex.Unlock()
 	closeDescriptor(descriptor)

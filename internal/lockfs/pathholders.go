@@ -22,7 +22,7 @@ import (
 )
 
 // A path lock (docs/paths.md) that was granted before the file got to its path lacks the file's flock resource. So each
-// flock also looks for holders of the file's paths. No result is cached, since the rename of any ancestor outdates it.
+// flock also looks for holders of the file's paths. pathcheck.go caches the result.
 
 // The families of names that precede a path from the mount's root, and from the root of the source's file system.
 const (
@@ -75,9 +75,14 @@ func (fs *fileSystem) probeName(ctx context.Context, name string, mode loftlock.
 
 // findConflictingName returns a name of a path lock that conflicts with request, or the empty string.
 func (fs *fileSystem) findConflictingName(ctx context.Context, request advisoryRequest) (string, error) {
+	if fs.pathChecks.hasNoHolders(request.node) {
+		return "", nil
+	}
 	var names []string
 	var err error
+	check := fs.pathChecks.startCheck(request.node)
 	listNames := func() (err error) {
+		check.isCacheable.Store(fs.hasLockedPath(request.node))
 		names, err = fs.listPathNames(ctx, request.node)
 		return err
 	}
@@ -100,7 +105,7 @@ func (fs *fileSystem) findConflictingName(ctx context.Context, request advisoryR
 	results := make([]error, len(names))
 	var checks sync.WaitGroup
 	for index, name := range names {
-		checks.Go(func() { results[index] = fs.checkNameHolders(ctx, request, name, names) })
+		checks.Go(func() { results[index] = fs.checkNameHolders(ctx, request, check, name, names) })
 	}
 	checks.Wait()
 	for index, err := range results {
@@ -113,6 +118,7 @@ func (fs *fileSystem) findConflictingName(ctx context.Context, request advisoryR
 			return "", err
 		}
 	}
+	check.storeResult()
 	return "", nil
 }
 
@@ -121,11 +127,14 @@ var errIncompleteDump = errors.New("the list of holders is incomplete")
 // checkNameHolders returns ErrWouldBlock if a holder of name conflicts with request. A process that holds or awaits the
 // flock resource too does not count: it may wait for the caller, and that resource orders the two. Nor does one that
 // waits for another of the file's names, and then has to wait for another owner's flock.
-func (fs *fileSystem) checkNameHolders(ctx context.Context, request advisoryRequest, name string, names []string) error {
+func (fs *fileSystem) checkNameHolders(ctx context.Context, request advisoryRequest, check *pathCheck, name string, names []string) error {
 	for startTime := time.Now(); ; {
 		dump, err := fs.queryLocks(ctx, loftlock.Resource{Lockspace: fs.lockspace, Name: name})
 		if err != nil {
 			return err
+		}
+		if len(dump.Granted) > 0 || dump.DemotedNode != 0 || dump.OmittedCount > 0 {
+			check.isCacheable.Store(false)
 		}
 		holders := slices.DeleteFunc(dump.Granted, func(holder loftlock.LockEntry) bool { return !holder.Mode.ConflictsWith(request.mode) })
 		switch {

@@ -41,7 +41,7 @@ func (fs *fileSystem) prefetchFiles(parent *node, names []string, willOpen bool)
 		if fs.source.isHiddenName(name) {
 			continue
 		}
-		child, err := fs.findChild(parent, name, new(unix.Statx_t))
+		child, err := fs.peekChild(parent, name, new(unix.Statx_t))
 		if isComplete = err == nil; !isComplete {
 			break
 		}

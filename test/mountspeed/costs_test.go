@@ -89,7 +89,7 @@ var (
 		{"Creation", openDirectory, createSample, costs{"CREATE": 1, "FLUSH": 1, "GETATTR": 1, "LOOKUP": 1, lockOperations: 5, sourceCalls: 13}},
 		{"Unlink", createSample, func(directory string) error { return unix.Unlink(directory + "/new") }, costs{"GETATTR": 2, "GETXATTR": 1, "LOOKUP": 1, "UNLINK": 1, lockOperations: 4, sourceCalls: 16}},
 		{"TenWrites", repeatTwice(writeTenBlocks), writeTenBlocks, costs{"FLUSH": 1, "OPEN": 1, "WRITE": 10, sourceCalls: 44}},
-		{"TenFlockPairs", repeatTwice(useNewFile(toggleFlock)), useNewFile(toggleFlock), costs{"FLUSH": 1, "OPEN": 1, "SETLKW": 20, lockOperations: 20, sourceCalls: 44}},
+		{"TenFlockPairs", repeatTwice(useNewFile(toggleFlock)), useNewFile(toggleFlock), costs{"FLUSH": 1, "OPEN": 1, "SETLKW": 20, lockOperations: 20, sourceCalls: 4}},
 		{"TenRecordLockPairs", repeatTwice(useNewFile(toggleRecordLock)), useNewFile(toggleRecordLock), costs{"FLUSH": 1, "OPEN": 1, "SETLK": 10, "SETLKW": 10, lockOperations: 20, sourceCalls: 4}},
 	}
 )
