@@ -1,5 +1,5 @@
 // Package lockfs is a FUSE passthrough file system that takes Loftlock's locks
-// for unmodified programs. docs/mount.md describes its behavior.
+// for unmodified programs. docs/mount.md describes its behavior, and docs/mount-architecture.md its parts.
 //
 // Two rules prevent deadlock. An operation pins locks in the order of compareClaims. A revocation waits only for
 // those pins and for kernel invalidations, none of which waits without limit for a cluster lock.
@@ -12,7 +12,8 @@
 //   - Attributes: Always
 //   - Existing directory entries: Except for 2 s after a conflict on the entry or its directory. Before Linux 6.2, the
 //     entry of a directory lasts only 20 ms
-//   - Missing names, listings: None
+//   - Missing names: Except for 2 s after a conflict on the directory, or a local change of it
+//   - Listings: Unless the directory was opened within 2 s of a conflict
 //   - Data of a file opened read-only: In the page cache. From Linux 6.6, not if it was opened within 2 s of a
 //     conflict
 //   - read and write on a file opened for writing: None, so use large buffers. Before Linux 6.6, a file opened
@@ -20,5 +21,5 @@
 //   - Pages of mmap: Kept under the write lock, in EX while the file is open read-write
 //   - The size of an open file: Always, since each change is published (sizebarrier.go)
 //
-// Opening beauty.1001.exr for reading also try-locks the next two frames.
+// Opening beauty.1001.exr for reading also try-locks the next two frames, and a scan of a directory the next files.
 package lockfs
