@@ -3,8 +3,6 @@ package lockfs
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -29,12 +27,6 @@ type caller struct {
 
 func newCaller(interrupted <-chan struct{}, header *fuse.InHeader) caller {
 	return caller{interrupted: interrupted, threadID: header.Pid}
-}
-
-// readThreadFile returns a file of the thread in /proc, which is empty if the thread is not visible.
-func readThreadFile(threadID uint32, fileName string) string {
-	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/%s", threadID, fileName))
-	return string(content)
 }
 
 // readThreadField returns the words after key in a file of the thread in /proc, or none if the thread is not visible.

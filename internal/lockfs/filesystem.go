@@ -68,8 +68,10 @@ type fileSystem struct {
 	barrierProbe       barrierProbe
 	// mountDevice is st_dev of the files on the mount.
 	mountDevice uint64
-	mountpoint  string
-	otherMounts otherMounts
+	// hadBackingDevice says that getBackingDevicePath has existed.
+	hadBackingDevice bool
+	mountpoint       string
+	otherMounts      otherMounts
 	// cacheDeadline is the boot time at which all attributes that the kernel has got so far have expired.
 	cacheDeadline atomic.Int64
 	// blockingCallCount is the number of threads that wait for the kernel, which may itself wait for this process.

@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -82,12 +83,23 @@ func (fs *fileSystem) invalidateAttributes(key lockKey) {
 		return
 	}
 	err := fs.notifyKernel(key.node, func() error { return fs.kernel.InvalidateInode(key.node.id, attributesOnly, 0) })
-	if err != nil { // After an abort of the connection, the kernel keeps its caches for the files that are in use.
-		time.Sleep(time.Duration(fs.cacheDeadline.Load()) - boottime.Now())
+	// After an abort of the connection, the kernel keeps its caches for the files that are in use.
+	for err != nil && boottime.Now() < time.Duration(fs.cacheDeadline.Load()) && !fs.isFileSystemFreed() {
+		time.Sleep(mountlink.CacheTimeoutMargin)
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	key.node.cache.hasAttributes[key.slot] = false
+}
+
+// getBackingDevicePath returns a path that exists, if sysfs is mounted, as long as the kernel has the mount's file system.
+func (fs *fileSystem) getBackingDevicePath() string {
+	return fmt.Sprintf("/sys/class/bdi/%d:%d", unix.Major(fs.mountDevice), unix.Minor(fs.mountDevice))
+}
+
+// isFileSystemFreed tells an unmount from an abort, which end the connection alike.
+func (fs *fileSystem) isFileSystemFreed() bool {
+	return fs.hadBackingDevice && errors.Is(unix.Access(fs.getBackingDevicePath(), unix.F_OK), unix.ENOENT)
 }
 
 // invalidateInode invalidates the attributes of target and its pages in a range. A

@@ -326,6 +326,7 @@ func (fs *fileSystem) createServer() (err error) {
 		return err
 	}
 	fs.refuseLocalLocks()
+	fs.hadBackingDevice = unix.Access(fs.getBackingDevicePath(), unix.F_OK) == nil
 	if err := fs.advisory.record.writeNumber(deviceIndex, fs.mountDevice); err != nil {
 		return err
 	}
