@@ -13,7 +13,7 @@ const (
 	// unmanagedBytes covers the program, and the request buffers of the idle workers.
 	unmanagedBytes = 56 << 20
 	// liveHeapPercent of the rest may be in use. The remainder keeps garbage collections infrequent.
-	liveHeapPercent = 70
+	liveHeapPercent = 78
 	// estimatedFileBytes converts free or excess bytes into files. It affects only how fast the limit converges.
 	estimatedFileBytes = 4 << 10
 	// minCacheDivisor keeps a part of the cache if open files, or inodes that the kernel does not forget, fill the heap.

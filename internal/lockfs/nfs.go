@@ -30,6 +30,14 @@ type sourceCache struct {
 	isChangePublished bool
 }
 
+// newCache returns nil unless the source is NFS.
+func (s *source) newCache() *sourceCache {
+	if !s.isNFS {
+		return nil
+	}
+	return new(sourceCache)
+}
+
 // getOpenFlags returns the flags for every open of a file. With O_DIRECT an NFS client caches no data, and returns
 // from a write once the server has it. It needs no alignment there.
 func (s *source) getOpenFlags() int {
@@ -47,7 +55,7 @@ func readCurrentStat(descriptor int, stat *unix.Statx_t) error {
 // revalidateSource fetches the attributes once after each grant of a meta or write lock, which the caller has pinned for
 // required. One fetch serves both locks of a file. If a directory has changed, the client then also drops its entries.
 func (fs *fileSystem) revalidateSource(required claim, sequence uint64) error {
-	target, cache := required.node, &required.node.source
+	target, cache := required.node, required.node.source
 	if !fs.source.isNFS || required.slot > writeSlot {
 		return nil
 	}
@@ -108,7 +116,7 @@ func (fs *fileSystem) publishDirectoryChange(directory *node) error {
 	if !fs.source.isNFS {
 		return nil
 	}
-	cache := &directory.source
+	cache := directory.source
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	for !cache.isChangePublished && fs.lifetime.Err() == nil {

@@ -42,6 +42,9 @@ type sourceTrust struct {
 
 // getTrust returns nil unless the server's earlier answers are current.
 func (n *node) getTrust() *sourceTrust {
+	if n.source == nil {
+		return nil
+	}
 	if trust := n.source.trust.Load(); trust != nil && boottime.Now() < trust.deadline {
 		return trust
 	}
@@ -81,6 +84,9 @@ func (fs *fileSystem) startTrust(target *node) {
 // endTrust precedes each use of an attribute lock of target in EX, and each release. The deferred handles then open the source,
 // which a new mode or name could prevent later.
 func (fs *fileSystem) endTrust(target *node) {
+	if target.source == nil {
+		return
+	}
 	var handles []*handle
 	fs.mutex.Lock()
 	if trust := target.source.trust.Swap(nil); trust != nil {
@@ -167,6 +173,9 @@ func (n *node) addDeferredHandle(opened *handle) {
 
 // removeDeferredHandle needs fileSystem.mutex.
 func (n *node) removeDeferredHandle(opened *handle) {
+	if n.source == nil {
+		return
+	}
 	if trust := n.source.trust.Load(); trust != nil {
 		trust.deferredHandles = slices.DeleteFunc(trust.deferredHandles, func(other *handle) bool { return other == opened })
 	}

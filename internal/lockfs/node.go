@@ -48,7 +48,7 @@ func readIdentity(directory int, name string, stat *unix.Statx_t) identity {
 	return result
 }
 
-// node is one inode of the source.
+// node is one inode of the source. It fills the allocator's size class of 1,024 bytes, and the next has 1,152.
 type node struct {
 	identity
 	id uint64
@@ -66,17 +66,17 @@ type node struct {
 	// idleElement and descriptorElement are in fileSystem.idleNodes and fileSystem.idleDescriptors.
 	idleElement, descriptorElement *list.Element
 	idleSince                      time.Time
-	isPrefetched                   bool // kept until the first lookup
 	handleCount                    int
 	writableCount                  int // of the handles
-	wasOpened                      bool
-	// wasUnlinked makes the last reference close descriptor.
-	wasUnlinked bool
 	// removalTimer runs checkRemoval after an event at removalTime. isPruned says that it has found the file removed or
 	// without locks, and has asked the kernel to forget it.
 	removalTimer *time.Timer
 	removalTime  time.Time
 	isPruned     bool
+	isPrefetched bool // kept until the first lookup
+	wasOpened    bool
+	// wasUnlinked makes the last reference close descriptor.
+	wasUnlinked bool
 	// pathCheck belongs to pathCheckCache.
 	pathCheck  atomic.Uint64
 	lastUnlink atomic.Pointer[ownUnlink]
@@ -87,7 +87,7 @@ type node struct {
 	listing     *cachedListing
 	location    location
 	size        kernelSize
-	source      sourceCache
+	source      *sourceCache // nil unless the source is NFS
 	sizeBarrier sizeBarrier
 	// lastWrite is set while a write has a pin, and then if its system call may have further requests.
 	lastWrite *writeRequest
@@ -203,7 +203,7 @@ func (fs *fileSystem) findPredecessor(found identity) *node {
 // addNode creates the node of file. The caller holds the mutex.
 func (fs *fileSystem) addNode(file identity) *node {
 	fs.lastID++
-	created := &node{identity: file, id: fs.lastID, descriptor: noDescriptor}
+	created := &node{identity: file, id: fs.lastID, descriptor: noDescriptor, source: fs.source.newCache()}
 	fs.nodesByID[created.id], fs.nodesByInode[created.inode] = created, created
 	return created
 }

@@ -36,7 +36,7 @@ func (r *tableRestorer) restoreTables() error {
 	fs, state := r.fs, &r.state
 	for index := range state.Nodes {
 		saved := &state.Nodes[index]
-		r.nodes[saved.ID] = &node{identity: saved.getIdentity(), id: saved.ID, referenceCount: 1}
+		r.nodes[saved.ID] = &node{identity: saved.getIdentity(), id: saved.ID, referenceCount: 1, source: fs.source.newCache()}
 	}
 	for index := range state.Nodes {
 		r.restoreNode(&state.Nodes[index])
@@ -184,7 +184,9 @@ func (r *tableRestorer) restoreHandle(saved savedHandle) error {
 	}
 	if opened.descriptor == noDescriptor {
 		opened.deferred = &deferredOpen{flags: saved.OpenFlags, user: saved.OpenUser.restore()}
-		target.addDeferredHandle(opened)
+		if target.source != nil {
+			target.addDeferredHandle(opened)
+		}
 	}
 	fs.insertHandle(saved.ID, opened)
 	if target.isDirectory() {
