@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -465,9 +467,13 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 func (fs *fileSystem) stopServer() error {
 	defer fs.waitForChanges()
 	deadline := time.Now().Add(shutdownTimeout)
-	for count := fs.revokeCachedNodes(); count > 0 || fs.blockingCallCount.Load() > 0; count = fs.revokeCachedNodes() {
+	nodes := fs.revokeCachedNodes(nil)
+	for minCount := len(nodes); len(nodes) > 0 || fs.blockingCallCount.Load() > 0; nodes = fs.revokeCachedNodes(nodes) {
+		if len(nodes) < minCount { // A large cache may take longer than the timeout.
+			minCount, deadline = len(nodes), time.Now().Add(shutdownTimeout)
+		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("the kernel still caches at least %d files after %v", count, shutdownTimeout)
+			return fmt.Errorf("the kernel still caches %d files after %v without progress", len(nodes), shutdownTimeout)
 		}
 		time.Sleep(shutdownPollInterval)
 		// The time that the source takes does not count, or a slow one would lose the dirty pages.
@@ -488,21 +494,23 @@ func (fs *fileSystem) stopServer() error {
 	return nil
 }
 
-// revokeCachedNodes revokes the locks of up to maxRevokedNodeCount nodes of which the kernel may still have attributes
-// or pages, and returns their number.
-func (fs *fileSystem) revokeCachedNodes() (cachedCount int) {
+// isCachedByKernel reports whether the kernel may have attributes or pages of the node. It needs fileSystem.mutex.
+func (n *node) isCachedByKernel() bool { return n.cache.hasPages || n.cache.hasAttributes[metaSlot] }
+
+// revokeCachedNodes revokes the locks of the last maxRevokedNodeCount of nodes, and returns nodes without those of them that the kernel
+// no longer caches. If none is left, it returns all nodes that the kernel caches now.
+func (fs *fileSystem) revokeCachedNodes(nodes []*node) (remaining []*node) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	for _, target := range fs.nodesByID {
-		if target.cache.hasPages || target.cache.hasAttributes[metaSlot] {
-			cachedCount++
-			target.revokeLocks()
-		}
-		if cachedCount == maxRevokedNodeCount {
-			break
-		}
+	isUncached := func(target *node) bool { return !target.isCachedByKernel() }
+	startIndex := max(len(nodes)-maxRevokedNodeCount, 0)
+	if remaining = nodes[:startIndex+len(slices.DeleteFunc(nodes[startIndex:], isUncached))]; len(remaining) == 0 {
+		remaining = slices.DeleteFunc(slices.Collect(maps.Values(fs.nodesByID)), isUncached)
 	}
-	return cachedCount
+	for _, target := range remaining[max(len(remaining)-maxRevokedNodeCount, 0):] {
+		target.revokeLocks()
+	}
+	return remaining
 }
 
 // waitForRequests waits for the replies to the selected requests that the kernel has queued before the call.

@@ -33,7 +33,9 @@ func TestMain(m *testing.M) {
 type mountSet struct {
 	cluster     *localcluster.Cluster
 	mountpoints []string
-	processIDs  []int
+	source      string
+	flags       []string
+	commands    []*exec.Cmd
 }
 
 func requireNoError(t testing.TB, err error) {
@@ -69,21 +71,39 @@ func startMounts(t testing.TB, nodeCount int, source string, flags ...string) *m
 	set := &mountSet{cluster: clustertest.Start(t, localcluster.Options{
 		NodeCount: nodeCount, MemoryCap: 512 << 20, Binary: *binaryFlag, IsOtherVersion: *binaryFlag != "",
 	})}
+	set.source, set.flags, set.commands = source, flags, make([]*exec.Cmd, nodeCount)
 	for number := 1; number <= nodeCount; number++ {
-		mountpoint := createPublicDirectory(t)
-		arguments := []string{"mount", "--allow-other", "--socket", set.cluster.GetSocketPath(number), source, mountpoint}
-		command := exec.Command(set.cluster.GetBinary(), append(arguments, flags...)...)
-		command.Stderr, command.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
-		output, err := command.StdoutPipe()
-		requireNoError(t, err)
-		requireNoError(t, localcluster.StartFromPermanentThread(command))
-		t.Cleanup(func() { requireNoError(t, errors.Join(command.Process.Signal(syscall.SIGINT), command.Wait())) })
-		if line, _ := bufio.NewReader(output).ReadString('\n'); !strings.HasPrefix(line, "ready") {
-			t.Fatalf("the mount of node %d printed %q: expected \"ready\"", number, line)
-		}
-		set.mountpoints, set.processIDs = append(set.mountpoints, mountpoint), append(set.processIDs, command.Process.Pid)
+		set.mountpoints = append(set.mountpoints, createPublicDirectory(t))
+		t.Cleanup(func() { set.stopMount(t, number) })
+		set.startMount(t, number)
 	}
 	return set
+}
+
+// startMount replaces the mount of node number, if it has one.
+func (s *mountSet) startMount(t testing.TB, number int) {
+	t.Helper()
+	arguments := []string{"mount", "--allow-other", "--socket", s.cluster.GetSocketPath(number), s.source, s.mountpoints[number-1]}
+	command := exec.Command(s.cluster.GetBinary(), append(arguments, s.flags...)...)
+	command.Stderr, command.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	output, err := command.StdoutPipe()
+	requireNoError(t, err)
+	requireNoError(t, localcluster.StartFromPermanentThread(command))
+	if line, _ := bufio.NewReader(output).ReadString('\n'); !strings.HasPrefix(line, "ready") {
+		t.Fatalf("the mount of node %d printed %q and ended with %v: expected \"ready\"", number, line, command.Wait())
+	}
+	previous := s.commands[number-1]
+	if s.commands[number-1] = command; previous != nil {
+		requireNoError(t, previous.Wait())
+	}
+}
+
+func (s *mountSet) stopMount(t testing.TB, number int) {
+	t.Helper()
+	if command := s.commands[number-1]; command != nil {
+		s.commands[number-1] = nil
+		requireNoError(t, errors.Join(command.Process.Signal(syscall.SIGINT), command.Wait()))
+	}
 }
 
 // countLockOperations returns the locks, conversions and releases of all nodes.
