@@ -188,6 +188,9 @@ func (c *client) disconnect(reason error) {
 	if c.discardSavedLocks(); c.proxy != nil {
 		c.proxy.refuseClaims(reason)
 	}
+	if !c.isDisconnected && c.mount != nil && c.mount.isLinkClosed { // The peer's close is no longer reported.
+		c.daemon.post(c.mount.checkEnd)
+	}
 	c.isDisconnected = true
 	c.deferred, c.notifications = frameQueue{}, nil
 	c.updateCharges()

@@ -83,6 +83,26 @@ func TestMountKeepsLocksThatAChangeMayUse(t *testing.T) {
 	client.acquireLock("disconnected")
 }
 
+// An eviction also closes the sessions of a killed mount, perhaps before the daemon has read their end.
+func TestMountEndsWhenDaemonClosesItsLastSession(t *testing.T) {
+	t.Parallel()
+	node := startDaemons(t, createConfigs(t, 1))[0]
+	ended := connectMount(t, node)
+	ended.acquireLock("name")
+	checkError(t, ended.socket.Close())
+	waitUntil(t, "the daemon has seen the end of the link", func() bool {
+		node.mutex.Lock()
+		defer node.mutex.Unlock()
+		for m := range node.mounts {
+			return m.isLinkClosed
+		}
+		return false
+	})
+	ended.sendRequest(wire.Request{Type: wire.RequestHello})
+	ended.expectEvent(wire.EventFatal)
+	connectClient(t, node).acquireLock("name")
+}
+
 // The old daemon has had no time to see a change hang.
 func TestExitedMountOfNetworkSourceNeedsFence(t *testing.T) {
 	t.Parallel()
