@@ -24,7 +24,13 @@ func TestFlockOnDirectoryExcludesOtherNodes(t *testing.T) {
 	knownissue.ExpectFailure(t, "a second flock returned <nil>")
 	f := newFixture(t, localcluster.Options{})
 	f.check(tryLockFunctions["flock"](f.openFile(f.mounts[0].mountpoint, os.O_RDONLY)))
-	f.expectError("a second flock", tryLockFunctions["flock"](f.openFile(f.mounts[1].mountpoint, os.O_RDONLY)), unix.EAGAIN)
+	err := tryLockFunctions["flock"](f.openFile(f.mounts[1].mountpoint, os.O_RDONLY))
+	if err == nil {
+		for _, mount := range f.mounts[:2] { // The cleanup would take the warning for a failure.
+			clustertest.WaitUntil(f, "the mount has warned of the lock", func() bool { return mount.stderr.takeThrough("or use `loftlock run`\n") != "" })
+		}
+	}
+	f.expectError("a second flock", err, unix.EAGAIN)
 }
 
 // test/guest/local-locks.sh tests the refusal that --refuse-local-locks adds.
