@@ -1,0 +1,93 @@
+# The mount's speed
+
+For a user who owned none of the files, da295f6 took 11 to 50 times as long as its source for most metadata work, and over NFS it sent
+more requests than plain NFS for a repeated job. The earlier benchmark ran as the files' owner, and so missed the largest cause.
+A FUSE request costs what it does on bindfs, so each step below removes requests, lock waits or calls to the source.
+
+`test/mountspeed` has the rows. The machine's load average was 50 to 390 on 32 cores, so the counts are reliable and the times are not.
+
+RESULTS
+
+## The root's ACL
+
+Linux never caches the ACL of a FUSE root inode, which it creates before `INIT`.
+
+| Option | Result | Chosen |
+|---|---|---|
+| Answer `ENOSYS` | Disables all extended attributes, and so ACLs | No |
+| Report the root without group bits, for which Linux skips the ACL | `stat` would show that mode | No |
+| Mount a disconnected directory, whose root in the mount table would be `/` | `open_by_handle_at` always reconnects a directory | No |
+| Serve the source as a subdirectory of an empty root, and mount only that | The mount table shows its name. Path locks strip it, and the helper accepts the repeated call that `mount -a` now makes | Yes |
+
+The first version opened `/dev/fuse` inside the temporary mount namespace, which kept a copy of the mount of `/dev` alive.
+
+## How long the kernel may cache
+
+The aim was to cache entries and attributes for as long as their lock is held. They still expire after 1 s.
+
+| Option | Problem |
+|---|---|
+| No timeout, with the page guard and the daemon as revokers | If all three processes are killed or frozen, nobody revokes. `read` and `fstat` of an open file would then be stale without limit, where now only a mapping is |
+| No timeout for entries, gated by the directory's attributes | Safe, but an expired file then costs a `GETATTR` instead of a `LOOKUP`, and either drops the cached ACL |
+| The rest of the lease, 4.4 to 5.4 s | Helps only a file that is used again after 1 to 5 s. A killed mount, and each deadlock that ends by expiry, would block other nodes five times as long |
+
+None was built. The third is the next step if a workload shows that reuse distance. It needs a table of the cached nodes for the daemon.
+
+## Missing names
+
+Expiring a negative entry needs the kernel's lock of the directory. A local creation holds that while it waits for the directory's `meta` lock, so a revocation
+that waited for the notification would stall other nodes until the timeout whenever two of them create files. A path walk checks the directory's permission
+before each entry, so the revocation only invalidates those attributes, and their next request waits for the notifications.
+
+A local call can still wait up to 1 s: it must have the kernel's lock before the notification, and check the permission after the invalidation. To make
+that rare, no name is cached for a call that creates one, or within 2 s of a conflict or a local change.
+
+## Listings
+
+The kernel's own check compares the modification time, which `rsync -a` and `tar` restore. So a revocation drops the pages, once each receiver of a reply has added it.
+The first version took a thread in state `S` for one that had. One of 1,800 races then showed a stale listing, at a load average above 100. My first guess was a receiver
+that waits for a page lock for over 50 ms, but 5,760 instrumented races had none. The remaining explanation is that a woken thread sets its state again before it tests its
+condition, and was preempted there. `/proc/TID/syscall` waits until a thread has left the run queue, so the wait now reads that too. The failure has not
+recurred, but it was never reproduced either.
+
+The test of a failed mount also found that da295f6 released its locks at once after `umount -f`, when the kernel refuses notifications and keeps its attributes.
+
+## NFS
+
+Requests of NFS 4.2 in `test/guest/nfs-semantics.sh`, one run each on Linux 6.1. They include the mount's probe, one in each second.
+
+| Access | Plain NFS | da295f6 | Now | Change |
+|---|---|---|---|---|
+| `ls -l` of 200 files, first | 10 | 665 | 425 | One fetch for both locks |
+| The same after 8 s | 202 | 107 | 3 | Trusted attributes and ACLs, cached listing |
+| Read 200 files, first | 607 | 1,388 | 1,021 | One fetch, and none after a read |
+| The same after 8 s | 203 | 611 | 4 | Deferred opens |
+| Write 2 MiB in 4 KiB calls | 14 | 1,045 | 527 | The size is kept under EX |
+| Create 50 files | 102 | 355 | 304 | One fetch |
+
+A first access still costs a `GETATTR` and a `GETACL` for each file. The lookup that finds the inode number precedes the lock, and a first grant does not say
+whether a writer has had the lock since. Buffered writes need a fence that stops the machine, and were not built.
+
+Directories are not trusted, so that a file that another program adds on the server appears as on plain NFS. A deferred open is completed before the file's
+mode or name can change. It is deferred only for credentials for which the server has allowed one.
+
+## flock
+
+Each `flock` queried the holders of three path names. Holding those names in the lock cache would fail the try-lock of a path, and a lock that says "no path locks exist"
+needs every client to take it. But a path lock that is granted while the file is at its path includes the file's flock resource. So one check without holders stays valid while the
+locks that a rename or a link needs are held, and that is cached.
+
+The advisory lock itself is not cached. An idle one would appear in `loftlock locks`, and block others while its mount is frozen.
+
+## Scans
+
+Prefetching a whole directory after a few lookups would multiply the locks of tasks that each read 5 of 1,000 frames. So the mount prefetches only after four
+lookups that are consecutive in the order of the listing, the names or the inode numbers, and then at most twice as many files as the scan has visited, or 16.
+`READDIRPLUS` was not built: it bypasses the cached listing, and removes one of the three requests that `ls -l` sends for a file.
+
+## Memory
+
+A file that has been read has 3.7 KiB of live heap: 1.1 KiB for its node, and about 600 bytes for each of four locks. The garbage collector doubled that. A constant for each file would not bound long names
+or directories, so the limit follows the live heap of the last collection, and the runtime's memory limit bounds the garbage. 1 KiB for a file needs one lock for a directory's files.
+
+MEMORY
