@@ -19,6 +19,11 @@ Linux never caches the ACL of a FUSE root inode, which it creates before `INIT`.
 | Mount a disconnected directory, whose root in the mount table would be `/` | `open_by_handle_at` always reconnects a directory | No |
 | Serve the source as a subdirectory of an empty root, and mount only that | The mount table shows its name. Path locks strip it, and the helper accepts the repeated call that `mount -a` now makes | Yes |
 
+A client of da295f6 puts the mount table's root into a path's names. With its `run` and its Python package, a path whose directory was missing then had a second
+holder in 15 of 24 pairs of client, holder and mount point, and a file linked under an old holder's lock in 1 of 4. No value of the mount's attributes cancels that component, and further names
+in new clients would not join two old ones. So the daemon removes it from each name, after which all 28 conflict. What remains is on the safe side: such a client cannot
+examine the listed names, so on a file with several links it waits for each path lock that is older than the file's last change, and fails after 10 s.
+
 The first version opened `/dev/fuse` inside the temporary mount namespace, which kept a copy of the mount of `/dev` alive.
 
 ## How long the kernel may cache

@@ -24,7 +24,6 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
-	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
 )
 
 // maxSymlinkCount is the kernel's limit for one path.
@@ -149,7 +148,7 @@ func resolveFile(
 // listBypassableMounts returns the Loftlock mounts except those whose source is on NFS 3, where a lookup without
 // the locks could leave a stale entry in the cache. It calls no source, since any may hang.
 func listBypassableMounts() ([]*mountinfo.Info, error) {
-	mounts, err := procfs.ReadMounts(mountinfo.FSTypeFilter(mountType, "nfs"))
+	mounts, err := readMounts(mountinfo.FSTypeFilter(mountType, "nfs"))
 	return slices.DeleteFunc(slices.Clone(mounts), func(mount *mountinfo.Info) bool {
 		return mount.FSType != mountType || slices.ContainsFunc(mounts, func(other *mountinfo.Info) bool {
 			return other.FSType == "nfs" && containsPath(other, mount.Source)

@@ -21,7 +21,7 @@ import (
 )
 
 // mountType is the file system type of a Loftlock mount.
-const mountType = procfs.LoftlockMountType
+const mountType = "fuse.loftlock"
 
 // The extended attributes of a Loftlock mount.
 const (
@@ -145,7 +145,7 @@ func getBootID(ctx context.Context, client *loftlock.Client) (string, error) {
 // findVolume identifies the file system on device, which contains the resolved filePath.
 func findVolume(device uint64, filePath, lockspace, bootID string) (found volume, err error) {
 	found = volume{lockspace: lockspace, prefix: fmt.Sprintf("//%s-%d/", bootID, device)}
-	mounts, err := procfs.ReadMounts(nil)
+	mounts, err := readMounts(nil)
 	if err != nil {
 		return found, err
 	}
@@ -175,6 +175,17 @@ func findVolume(device uint64, filePath, lockspace, bootID string) (found volume
 	}
 	found.trees = []tree{{family: found.prefix + "path"}}
 	return found, err
+}
+
+// readMounts is mountinfo.GetMounts, but the Root of each Loftlock mount starts at its source.
+func readMounts(filter mountinfo.FilterFunc) ([]*mountinfo.Info, error) {
+	mounts, err := mountinfo.GetMounts(filter)
+	for _, mount := range mounts {
+		if mount.FSType == mountType && strings.HasPrefix(mount.Root+"/", resource.MountRoot+"/") {
+			mount.Root = cmp.Or(strings.TrimPrefix(mount.Root, resource.MountRoot), "/")
+		}
+	}
+	return mounts, err
 }
 
 func containsPath(mount *mountinfo.Info, filePath string) bool {

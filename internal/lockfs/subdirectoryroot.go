@@ -8,8 +8,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
-	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
 )
 
 // Linux creates a FUSE root inode before it learns that the server has access control lists, and never caches that
@@ -81,7 +81,7 @@ func (r *subdirectoryRoot) cloneSubdirectory(device fusedev.Device, options fuse
 		return noDescriptor, err
 	}
 	defer r.startServing(device)()
-	tree, err = unix.OpenTree(unix.AT_FDCWD, stagingMountpoint+procfs.LoftlockMountRoot, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	tree, err = unix.OpenTree(unix.AT_FDCWD, stagingMountpoint+resource.MountRoot, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 	return tree, errors.Join(err, fusedev.Detach(stagingMountpoint))
 }
 

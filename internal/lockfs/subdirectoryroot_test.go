@@ -3,13 +3,15 @@ package lockfs
 import (
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/moby/sys/mountinfo"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
-	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
 
@@ -21,8 +23,8 @@ func TestSubdirectoryRoot(t *testing.T) {
 	f := newFixture(t, localcluster.Options{})
 	shared := f.startMount(1, t.TempDir(), "--allow-other")
 	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(shared.mountpoint))
-	if f.check(err); len(mounts) != 1 || mounts[0].Root != procfs.LoftlockMountRoot {
-		t.Fatalf("the mount table has %+v: expected the root %s", mounts, procfs.LoftlockMountRoot)
+	if f.check(err); len(mounts) != 1 || mounts[0].Root != resource.MountRoot {
+		t.Fatalf("the mount table has %+v: expected the root %s", mounts, resource.MountRoot)
 	}
 	listNames := func(mount *mountProcess) []pathlock.Name {
 		resolution, err := pathlock.Resolve(t.Context(), loftlock.File{Path: mount.getPath("missing/file")})
@@ -33,6 +35,15 @@ func TestSubdirectoryRoot(t *testing.T) {
 	if names := listNames(shared); len(names) == 0 || !slices.Equal(names, expectedNames) {
 		t.Errorf("a path has the names %v: expected %v, as without --allow-other", names, expectedNames)
 	}
+	// A client that does not know the root's name has it in these names.
+	lock, client := f.lockPath("missing/file"), clustertest.Dial(t, f.cluster, 2)
+	for _, name := range expectedNames {
+		literal := name.Resource(loftlock.Write)
+		literal.Name = strings.Replace(literal.Name, "/missing/", resource.MountRoot+"/missing/", 1)
+		_, err := client.TryLock(t.Context(), literal, loftlock.EX)
+		f.expectError("a try-lock of "+literal.Name, err, loftlock.ErrWouldBlock)
+	}
+	f.check(lock.Unlock(t.Context()))
 	f.writeFile(shared.getPath("file"), "old")
 	file := f.openFile(shared.getPath("file"), os.O_RDWR)
 	successor := f.startMount(1, shared.mountpoint, "--allow-other")
