@@ -6,8 +6,6 @@ A FUSE request costs what it does on bindfs, so each step below removes requests
 
 `test/mountspeed` has the rows. The machine's load average was 50 to 390 on 32 cores, so the counts are reliable and the times are not.
 
-RESULTS
-
 ## The root's ACL
 
 Linux never caches the ACL of a FUSE root inode, which it creates before `INIT`.
@@ -95,4 +93,3 @@ lookups that are consecutive in the order of the listing, the names or the inode
 A file that has been read has 3.7 KiB of live heap: 1.1 KiB for its node, and about 600 bytes for each of four locks. The garbage collector doubled that. A constant for each file would not bound long names
 or directories, so the limit follows the live heap of the last collection, and the runtime's memory limit bounds the garbage. 1 KiB for a file needs one lock for a directory's files.
 
-MEMORY
