@@ -7,6 +7,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 )
 
 // A write request has the flags of the open file, and not RWF_APPEND or RWF_NOAPPEND. The offset of an append is the
@@ -176,9 +178,9 @@ func (k *kernelSize) mayAppendAt(offset uint64) bool {
 func (fs *fileSystem) isAppendCall(target *node, in *fuse.WriteIn) (isAppend, isKnown bool) {
 	hasOpenFlag, hasAppend, hasPositionalWrite := in.Flags&unix.O_APPEND != 0, false, false
 	for _, write := range fs.listTransfers(in.Pid, target, true) {
-		if write.isAppend(in) {
+		if isAppendTransfer(write, in) {
 			hasAppend = true
-		} else if !write.isBatch || write.includesOffset(in) {
+		} else if !write.IsBatch || includesOffset(write, in) {
 			hasPositionalWrite = true
 		}
 	}
@@ -191,12 +193,12 @@ func (fs *fileSystem) isAppendCall(target *node, in *fuse.WriteIn) (isAppend, is
 // checkUnknownWrite fails a write of an unknown call to opened, which now has size, if the call's flags may differ from
 // those of the open file.
 func (fs *fileSystem) checkUnknownWrite(opened *handle, in *fuse.WriteIn, request *writeRequest, size uint64) error {
-	var writes []transfer
+	var writes []callerinfo.Transfer
 	if isRingCaller(in.Pid) {
 		writes = fs.listRingTransfers(in.Pid, listWritableMappings(in.Pid), opened.node, true, int64(in.Offset))
 	}
-	hasAppend := slices.ContainsFunc(writes, func(write transfer) bool { return write.isAppend(in) })
-	hasPositionalWrite := slices.ContainsFunc(writes, func(write transfer) bool { return !write.isAppend(in) && write.includesOffset(in) })
+	hasAppend := slices.ContainsFunc(writes, func(write callerinfo.Transfer) bool { return isAppendTransfer(write, in) })
+	hasPositionalWrite := slices.ContainsFunc(writes, func(write callerinfo.Transfer) bool { return !isAppendTransfer(write, in) && includesOffset(write, in) })
 	switch {
 	case request.isAppend && (hasPositionalWrite || !opened.node.size.mayAppendAt(in.Offset)):
 		return unix.EOPNOTSUPP // as for RWF_NOAPPEND before Linux 6.9
@@ -210,13 +212,13 @@ func (fs *fileSystem) checkUnknownWrite(opened *handle, in *fuse.WriteIn, reques
 	return nil
 }
 
-// isAppend reports whether the transfer appends, if it is on the open file of in.
-func (t transfer) isAppend(in *fuse.WriteIn) bool {
-	return t.flags&unix.RWF_APPEND != 0 || in.Flags&unix.O_APPEND != 0 && t.flags&unix.RWF_NOAPPEND == 0
+// isAppendTransfer reports whether t appends, if it is on the open file of in.
+func isAppendTransfer(t callerinfo.Transfer, in *fuse.WriteIn) bool {
+	return t.Flags&unix.RWF_APPEND != 0 || in.Flags&unix.O_APPEND != 0 && t.Flags&unix.RWF_NOAPPEND == 0
 }
 
-func (t transfer) includesOffset(in *fuse.WriteIn) bool {
-	return len(t.findBuffers(in.Pid, byteRange{int64(in.Offset), int64(in.Offset) + 1})) > 0
+func includesOffset(t callerinfo.Transfer, in *fuse.WriteIn) bool {
+	return len(findBuffers(t, in.Pid, byteRange{int64(in.Offset), int64(in.Offset) + 1})) > 0
 }
 
 // checkPossibleAppend is for a write of an unknown call at an earlier size of opened, which now has size. It permits

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
@@ -278,7 +279,7 @@ func isOpenOfEmptyFile(threadID uint32, target *node) bool {
 	if size, err := readSize(target.descriptor); err != nil || size > 0 {
 		return false
 	}
-	number, _, _ := readCallArguments(threadID)
+	number, _, _ := callerinfo.ReadCallArguments(threadID)
 	return number != unix.SYS_TRUNCATE
 }
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 )
 
 // backgroundCall is a system call on a thread of its own, which may wait for a reply of this process.
@@ -45,7 +47,7 @@ func (c *backgroundCall) isBlocked() bool {
 	case <-c.finished:
 		return false
 	default:
-		state, _ := readThreadActivity(c.threadID.Load())
+		state, _ := callerinfo.ReadActivity(c.threadID.Load())
 		return state == "D"
 	}
 }

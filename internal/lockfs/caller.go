@@ -3,12 +3,12 @@ package lockfs
 import (
 	"cmp"
 	"context"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 )
 
 // signalPollInterval is how often an interrupted wait looks for a fatal signal.
@@ -29,26 +29,10 @@ func newCaller(interrupted <-chan struct{}, header *fuse.InHeader) caller {
 	return caller{interrupted: interrupted, threadID: header.Pid}
 }
 
-// readThreadField returns the words after key in a file of the thread in /proc, or none if the thread is not visible.
-func readThreadField(threadID uint32, fileName, key string) []string {
-	for line := range strings.Lines(readThreadFile(threadID, fileName)) {
-		if text, isFound := strings.CutPrefix(line, key+":"); isFound {
-			return strings.Fields(text)
-		}
-	}
-	return nil
-}
-
-// readThreadNumber is readThreadField for one number in base.
-func readThreadNumber(threadID uint32, fileName, key string, base int) (number uint64, isKnown bool) {
-	number, err := strconv.ParseUint(strings.Join(readThreadField(threadID, fileName, key), ""), base, 64)
-	return number, err == nil
-}
-
 // isKilled reports whether the thread is exiting. Linux turns every fatal
 // signal without a core dump into a pending SIGKILL.
 func (c caller) isKilled() bool {
-	pending, _ := readThreadNumber(c.threadID, "status", "SigPnd", 16)
+	pending, _ := callerinfo.ReadNumber(c.threadID, "status", "SigPnd", 16)
 	return pending&(1<<(unix.SIGKILL-1)) != 0
 }
 

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
@@ -26,8 +27,8 @@ type copyCall struct {
 
 // beginCopy returns nil if target may be mapped for writing, or if the end of the call would not be visible.
 func (fs *fileSystem) beginCopy(from caller, opcode fusedev.Opcode, target *node) *copyCall {
-	started, counters := &copyCall{threadCall: newThreadCall(from, opcode, target), handled: make(chan struct{})}, readIOCounters(from.threadID)
-	started.counter, started.count = "syscw", counters.getCount("syscw")
+	started, counters := &copyCall{threadCall: newThreadCall(from, opcode, target), handled: make(chan struct{})}, callerinfo.ReadIOCounters(from.threadID)
+	started.counter, started.count = "syscw", counters.GetCount("syscw")
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if target.cache.readWriteCount > 0 || counters == "" {

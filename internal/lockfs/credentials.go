@@ -6,6 +6,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 )
 
 // credentials are those of a caller, and remain usable after its exit. The zero value stands for the mount's own.
@@ -18,7 +20,7 @@ func (fs *fileSystem) readCredentials(from fuse.Caller) credentials {
 	if fs.owner.Uid != 0 || from.Uid == 0 {
 		return credentials{}
 	}
-	return credentials{from.Owner, readThreadGroups(from.Pid)}
+	return credentials{from.Owner, callerinfo.ReadGroups(from.Pid)}
 }
 
 // getCheckedCredentials returns the credentials with which the source must check a change of nodes, whose meta locks

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
@@ -245,7 +246,7 @@ func (c *entryCache) prepareExpiry(ctx context.Context, target *node, replies []
 func (c *entryCache) waitForReplies(ctx context.Context, replies []entryReply, opcodes ...fusedev.Opcode) {
 	startTicks := map[uint32]int{}
 	for _, reply := range replies {
-		_, startTicks[reply.threadID] = readThreadActivity(reply.threadID)
+		_, startTicks[reply.threadID] = callerinfo.ReadActivity(reply.threadID)
 	}
 	// Another request of the same thread may wait for the node that waits for this one, hence the timeout.
 	replyCtx, cancel := context.WithTimeout(ctx, mountlink.CacheTimeoutMargin)
@@ -256,7 +257,7 @@ func (c *entryCache) waitForReplies(ctx context.Context, replies []entryReply, o
 	})
 	for threadID, start := range startTicks {
 		for {
-			state, ticks := readThreadActivity(threadID)
+			state, ticks := callerinfo.ReadActivity(threadID)
 			if state != "R" || ticks > start+2 || sleepContext(ctx, replyPollInterval) != nil {
 				break
 			}

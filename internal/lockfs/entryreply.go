@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
@@ -88,7 +89,7 @@ func (c *entryCache) startTimeout(pending *pendingEntry) {
 // watchReceiver calls startTimeout once the thread has processed its reply.
 func (c *entryCache) watchReceiver(pending *pendingEntry) {
 	fs, threadID := c.fs, pending.request.ThreadID
-	_, startUserTicks, startSystemTicks := readThreadTimes(threadID)
+	_, startUserTicks, startSystemTicks := callerinfo.ReadTimes(threadID)
 	for busyTime := time.Now(); !pending.isProcessed() && fs.lifetime.Err() == nil; time.Sleep(receiverPollInterval) {
 		// The thread waits for the reply itself, or may wait for a page.
 		isWaiting := fs.hasRequest(pending.request)
@@ -96,7 +97,7 @@ func (c *entryCache) watchReceiver(pending *pendingEntry) {
 		fs.mutex.Lock()
 		hasPages := pending.child.cache.hasPages
 		fs.mutex.Unlock()
-		state, userTicks, systemTicks := readThreadTimes(threadID)
+		state, userTicks, systemTicks := callerinfo.ReadTimes(threadID)
 		ticks := userTicks - startUserTicks
 		if !hasPages { // Dropping them takes any amount of system time.
 			ticks += systemTicks - startSystemTicks

@@ -14,13 +14,14 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 )
 
 func (f *fixture) waitUntilBlocked(processID uint32) {
 	f.Helper()
 	blockedCount := 0
 	clustertest.WaitUntil(f, fmt.Sprintf("process %d is blocked", processID), func() bool {
-		if state, _ := readThreadActivity(processID); state == "D" {
+		if state, _ := callerinfo.ReadActivity(processID); state == "D" {
 			blockedCount++
 		}
 		return blockedCount > 2

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 )
 
 // An NFS server lets a user read a program that the user may only execute, but the Linux client permits that only
@@ -119,7 +120,7 @@ func startTracedShell(user fuse.Caller, program *node) (*exec.Cmd, error) {
 	file := os.NewFile(uintptr(descriptor), "program")
 	defer file.Close()
 	credential := &syscall.Credential{Uid: user.Uid, Gid: user.Gid}
-	for _, groupID := range readThreadGroups(user.Pid) {
+	for _, groupID := range callerinfo.ReadGroups(user.Pid) {
 		credential.Groups = append(credential.Groups, uint32(groupID))
 	}
 	command := exec.Command("/bin/sh", "-c", "exec /proc/self/fd/3")
@@ -139,7 +140,7 @@ func loadProgram(pid int, inode uint64) (address uint64, err error) {
 	if err := errors.Join(unix.PtraceCont(pid, 0), waitForTrap(pid)); err != nil {
 		return 0, err
 	}
-	for line := range strings.Lines(readThreadFile(uint32(pid), "maps")) {
+	for line := range strings.Lines(callerinfo.ReadFile(uint32(pid), "maps")) {
 		var end, offset, mappedInode uint64
 		var protection, device string
 		_, err := fmt.Sscanf(line, "%x-%x %s %x %s %d", &address, &end, &protection, &offset, &device, &mappedInode)

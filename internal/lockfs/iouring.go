@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 )
 
 // The kernel copies a submission entry of io_uring, but the entry stays in the program's memory until its slot is
@@ -22,16 +24,16 @@ type ringEntry struct {
 }
 
 // ringCalls has the IORING_OP values that read or write a file.
-var ringCalls = map[uint8]transferCall{
-	1: {isVectored: true}, 2: {isVectored: true, isWrite: true}, 4: {}, 5: {isWrite: true}, 22: {}, 23: {isWrite: true},
+var ringCalls = map[uint8]callerinfo.TransferCall{
+	1: {IsVectored: true}, 2: {IsVectored: true, IsWrite: true}, 4: {}, 5: {IsWrite: true}, 22: {}, 23: {IsWrite: true},
 }
 
 func isRingWorker(threadID uint32) bool {
-	return strings.HasPrefix(readThreadFile(threadID, "comm"), "iou-")
+	return strings.HasPrefix(callerinfo.ReadFile(threadID, "comm"), "iou-")
 }
 
 func isRingCaller(threadID uint32) bool {
-	number, _, _ := readCallArguments(threadID)
+	number, _, _ := callerinfo.ReadCallArguments(threadID)
 	return number == unix.SYS_IO_URING_ENTER || isRingWorker(threadID)
 }
 
@@ -39,7 +41,7 @@ func isRingCaller(threadID uint32) bool {
 // mappings. A registered file is not identified, and its current offset counts as requestOffset.
 func (fs *fileSystem) listRingTransfers(
 	threadID uint32, mappings []fileMapping, target *node, isWrite bool, requestOffset int64,
-) (transfers []transfer) {
+) (transfers []callerinfo.Transfer) {
 	const entriesOffset, entryBytes, fixedFileFlag = 0x10000000, 64, 1 // IORING_OFF_SQES and IOSQE_FIXED_FILE
 	isTarget := map[int32]bool{}
 	for _, mapping := range mappings {
@@ -47,12 +49,12 @@ func (fs *fileSystem) listRingTransfers(
 			continue
 		}
 		entries := make([]byte, mapping.addresses.end-mapping.addresses.start)
-		if readProcessFile(threadID, "mem", entries, mapping.addresses.start) != nil {
+		if callerinfo.ReadProcessFile(threadID, "mem", entries, mapping.addresses.start) != nil {
 			continue
 		}
 		for encoded := range slices.Chunk(entries, entryBytes) {
 			call, isTransfer := ringCalls[encoded[0]]
-			if !isTransfer || call.isWrite != isWrite {
+			if !isTransfer || call.IsWrite != isWrite {
 				continue
 			}
 			var entry ringEntry
@@ -61,11 +63,14 @@ func (fs *fileSystem) listRingTransfers(
 				isTarget[entry.Descriptor] = fs.isTargetDescriptor(threadID, entry.Descriptor, target)
 			}
 			isRegistered := entry.EntryFlags&fixedFileFlag != 0
-			if isRegistered && entry.Offset == currentOffset {
+			if isRegistered && entry.Offset == callerinfo.CurrentOffset {
 				entry.Offset = requestOffset
 			}
 			if isRegistered || isTarget[entry.Descriptor] {
-				transfers = append(transfers, transfer{call, entry.Descriptor, entry.Address, uint64(entry.Count), entry.Offset, entry.Flags})
+				transfers = append(transfers, callerinfo.Transfer{
+					TransferCall: call, Descriptor: entry.Descriptor, Address: entry.Address, Count: uint64(entry.Count), Offset: entry.Offset,
+					Flags: entry.Flags,
+				})
 			}
 		}
 	}

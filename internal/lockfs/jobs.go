@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
@@ -76,7 +77,7 @@ func (t *jobTracker) scanUsers(device uint64) {
 // listProcessesOfThreads returns each process once, in ascending order.
 func listProcessesOfThreads(threadIDs []uint32) (pids []int32) {
 	for _, threadID := range threadIDs {
-		pid, isKnown := readThreadNumber(threadID, "status", "Tgid", 10)
+		pid, isKnown := callerinfo.ReadNumber(threadID, "status", "Tgid", 10)
 		if !isKnown {
 			pid = uint64(threadID)
 		}

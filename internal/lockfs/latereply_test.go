@@ -12,6 +12,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
@@ -64,11 +65,11 @@ func TestRevocationWaitsForRunnableCallerOfChmod(t *testing.T) {
 	threadID := target.size.lastReply.Load().request.ThreadID
 	var startTicks int
 	clustertest.WaitUntil(t, "the shell is in its loop", func() bool {
-		_, startTicks = readThreadActivity(threadID)
+		_, startTicks = callerinfo.ReadActivity(threadID)
 		return startTicks >= callEndTicks
 	})
 	fs.waitForBlockedChange(target)
-	if _, ticks := readThreadActivity(threadID); ticks-startTicks < callEndTicks {
+	if _, ticks := callerinfo.ReadActivity(threadID); ticks-startTicks < callEndTicks {
 		t.Errorf("the wait ended after %d ticks of the caller: expected at least %d", ticks-startTicks, callEndTicks)
 	}
 }

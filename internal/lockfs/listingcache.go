@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
@@ -113,11 +114,11 @@ func (fs *fileSystem) waitForListingReceiver(listing *cachedListing, call thread
 		time.Sleep(replyPollInterval)
 	}
 	threadID := call.request.ThreadID
-	_, startTicks := readThreadActivity(threadID)
+	_, startTicks := callerinfo.ReadActivity(threadID)
 	for deadline := time.Now().Add(blockedReceiverTimeout); !isProcessed(); time.Sleep(replyPollInterval) {
 		// A thread that is preempted while it leaves a wait also has the state of a sleeping one. Only this file shows that it runs.
-		systemCall := readThreadFile(threadID, "syscall")
-		switch state, ticks := readThreadActivity(threadID); {
+		systemCall := callerinfo.ReadFile(threadID, "syscall")
+		switch state, ticks := callerinfo.ReadActivity(threadID); {
 		case ticks >= startTicks+callEndTicks:
 			return
 		case state == "R" || systemCall == "running\n":
@@ -129,8 +130,8 @@ func (fs *fileSystem) waitForListingReceiver(listing *cachedListing, call thread
 
 // mayWaitForListingPage is false if the thread, which is blocked, is known to be in a later call. That may wait for the revocation.
 func (fs *fileSystem) mayWaitForListingPage(threadID uint32, systemCall string) bool {
-	number, _, isKnown := parseCallArguments(systemCall)
-	function := readThreadFile(threadID, "wchan") // iterate_dir takes the kernel's lock of the directory.
+	number, _, isKnown := callerinfo.ParseCallArguments(systemCall)
+	function := callerinfo.ReadFile(threadID, "wchan") // iterate_dir takes the kernel's lock of the directory.
 	return (!isKnown || slices.Contains(listingCalls, number)) && function != "iterate_dir" &&
 		len(fs.server.ListUnanswered(func(request fusedev.Summary) bool { return request.ThreadID == threadID })) == 0
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 )
 
 // The kernel has one entry for a directory. A lookup that finds it elsewhere moves that entry if two try-locks succeed,
@@ -100,7 +101,7 @@ func (t *moveTracker) waitForPendingMove(current *location) {
 		threadID := current.pendingMove.threadID
 		t.fs.mutex.Unlock()
 		time.Sleep(replyPollInterval)
-		state, _ = readThreadActivity(threadID)
+		state, _ = callerinfo.ReadActivity(threadID)
 		t.fs.mutex.Lock()
 	}
 }

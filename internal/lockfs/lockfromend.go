@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 )
 
 // resolveLockRange returns the bytes of the lock request in. The kernel resolves SEEK_END with its own size, which is
@@ -45,9 +46,9 @@ type lockArgument struct {
 
 // readLockArgument returns the third argument of the fcntl in which the thread waits.
 func readLockArgument(threadID uint32) (argument lockArgument, isKnown bool) {
-	number, arguments, isKnown := readCallArguments(threadID)
+	number, arguments, isKnown := callerinfo.ReadCallArguments(threadID)
 	encoded := make([]byte, binary.Size(argument))
-	if !isKnown || number != unix.SYS_FCNTL || readProcessFile(threadID, "mem", encoded, int64(arguments[2])) != nil {
+	if !isKnown || number != unix.SYS_FCNTL || callerinfo.ReadProcessFile(threadID, "mem", encoded, int64(arguments[2])) != nil {
 		return argument, false
 	}
 	_, err := binary.Decode(encoded, binary.NativeEndian, &argument)

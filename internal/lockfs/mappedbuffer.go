@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
@@ -57,7 +58,7 @@ func (fs *fileSystem) storeReadData(from caller, call threadCall, input *node, d
 	}
 	var parts []bufferPart
 	for _, read := range reads {
-		parts = append(parts, read.findBuffers(from.threadID, requested)...)
+		parts = append(parts, findBuffers(read, from.threadID, requested)...)
 	}
 	if !slices.ContainsFunc(parts, func(part bufferPart) bool { return !isAnonymousMemory(from.threadID, part.addresses) }) {
 		return nil
@@ -98,7 +99,7 @@ func (fs *fileSystem) checkRingRead(call threadCall, input *node, requested byte
 	}
 	var parts []bufferPart
 	for _, read := range fs.listRingTransfers(threadID, mappings, input, false, requested.start) {
-		parts = append(parts, read.findBuffers(threadID, requested)...)
+		parts = append(parts, findBuffers(read, threadID, requested)...)
 	}
 	if slices.ContainsFunc(parts, isMapped) || len(parts) == 0 && !fs.retainMappedPages(call, mappings) {
 		return unix.EFAULT
@@ -152,7 +153,7 @@ func (fs *fileSystem) checkPageRead(from caller, opened *handle) error {
 	}
 	threadID, target, content := from.threadID, opened.node, ""
 	isSleeping := func() bool {
-		content = readThreadFile(threadID, "syscall")
+		content = callerinfo.ReadFile(threadID, "syscall")
 		return content != "running\n"
 	}
 	// A later read may be a readahead, for which its thread does not wait.
@@ -160,22 +161,22 @@ func (fs *fileSystem) checkPageRead(from caller, opened *handle) error {
 		fs.waitForCall(newThreadCall(from, fusedev.OpcodeRead, target), 0, isSleeping)
 		isSleeping()
 	}
-	number, arguments, isKnown := parseCallArguments(content)
-	call, isTransfer := findTransferCall(number)
+	number, arguments, isKnown := callerinfo.ParseCallArguments(content)
+	call, isTransfer := callerinfo.FindTransferCall(number)
 	hasMappedBuffer := func() bool {
-		return slices.ContainsFunc(decodeTransfers(threadID, number, arguments, isKnown), func(read transfer) bool {
-			if read.isWrite || !fs.isForeignDirectFile(threadID, read.descriptor) {
+		return slices.ContainsFunc(callerinfo.DecodeTransfers(threadID, number, arguments, isKnown), func(read callerinfo.Transfer) bool {
+			if read.IsWrite || !fs.isForeignDirectFile(threadID, read.Descriptor) {
 				return false
 			}
-			buffers := read.listBuffers(threadID)
+			buffers := listBuffers(read, threadID)
 			return slices.ContainsFunc(listWritableMappings(threadID), func(mapping fileMapping) bool {
 				return mapping.device == fs.mountDevice && mapping.inode == target.inode && slices.ContainsFunc(buffers, mapping.addresses.overlaps)
 			})
 		})
 	}
 	// A refused fault is repeated, and its memory may then be unreadable.
-	if isKnown && isTransfer && !call.isWrite && (call.isBatch || fs.isForeignDirectFile(threadID, int32(arguments[0]))) &&
-		inspectFaultingProcess(hasMappedBuffer, !call.isBatch || opened.refusedThreadID.Load() == threadID) {
+	if isKnown && isTransfer && !call.IsWrite && (call.IsBatch || fs.isForeignDirectFile(threadID, int32(arguments[0]))) &&
+		inspectFaultingProcess(hasMappedBuffer, !call.IsBatch || opened.refusedThreadID.Load() == threadID) {
 		opened.refusedThreadID.Store(threadID)
 		return unix.EFAULT
 	}
@@ -201,7 +202,7 @@ func inspectFaultingProcess(inspect func() bool, fallback bool) bool {
 
 // isForeignDirectFile reports whether the thread's descriptor has O_DIRECT, and is not on a Loftlock mount.
 func (fs *fileSystem) isForeignDirectFile(threadID uint32, descriptor int32) bool {
-	flags, _ := readThreadNumber(threadID, fmt.Sprint("fdinfo/", descriptor), "flags", 8)
+	flags, _ := callerinfo.ReadNumber(threadID, fmt.Sprint("fdinfo/", descriptor), "flags", 8)
 	var stat unix.Statx_t
 	if flags&unix.O_DIRECT == 0 ||
 		unix.Statx(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/fd/%d", threadID, descriptor), unix.AT_STATX_DONT_SYNC, 0, &stat) != nil {
@@ -216,7 +217,7 @@ func isAnonymousMemory(threadID uint32, addresses byteRange) bool {
 	const entryBytes, presentBit, fileBit = 8, 1 << 63, 1 << 61
 	firstIndex, lastIndex := addresses.start/pageBytes, (addresses.end-1)/pageBytes
 	entries := make([]byte, (lastIndex-firstIndex+1)*entryBytes)
-	if readProcessFile(threadID, "pagemap", entries, firstIndex*entryBytes) != nil {
+	if callerinfo.ReadProcessFile(threadID, "pagemap", entries, firstIndex*entryBytes) != nil {
 		return false
 	}
 	for entry := range slices.Chunk(entries, entryBytes) {
@@ -228,7 +229,7 @@ func isAnonymousMemory(threadID uint32, addresses byteRange) bool {
 }
 
 func listWritableMappings(threadID uint32) (mappings []fileMapping) {
-	for line := range strings.Lines(readThreadFile(threadID, "maps")) {
+	for line := range strings.Lines(callerinfo.ReadFile(threadID, "maps")) {
 		fields := strings.Fields(line)
 		if len(fields) < 5 || fields[1][1] != 'w' || fields[1][3] != 's' {
 			continue

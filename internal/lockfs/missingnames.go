@@ -15,6 +15,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 )
 
@@ -190,7 +191,7 @@ func (c *missingNameCache) waitForFlush(from caller, target *node) (hasWaited bo
 		return false, nil
 	}
 	// A listing uses no entry, and has the lock that the flush needs.
-	if number, _, isKnown := readCallArguments(from.threadID); isKnown && number == unix.SYS_GETDENTS64 {
+	if number, _, isKnown := callerinfo.ReadCallArguments(from.threadID); isKnown && number == unix.SYS_GETDENTS64 {
 		return false, nil
 	}
 	if err := from.waitForChannel(c.fs.lifetime, *ended); err != nil {

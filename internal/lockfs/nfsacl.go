@@ -8,6 +8,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 )
 
 // The kernel checks permissions with the mode and a POSIX access control list (ACL), which NFS 4 does not have. If the
@@ -85,7 +87,7 @@ func (fs *fileSystem) readCallerACL(header *fuse.InHeader, path string, value []
 // getCheckedBits returns the permissions that the thread's system call may check on a file with mode. This hides the
 // ACL from getxattr where possible, since cp -a could not set it on the copy.
 func getCheckedBits(threadID, mode uint32) uint32 {
-	switch number, _, _ := readCallArguments(threadID); {
+	switch number, _, _ := callerinfo.ReadCallArguments(threadID); {
 	case number != unix.SYS_GETXATTR && number != unix.SYS_LGETXATTR && number != unix.SYS_FGETXATTR:
 		return unix.S_IRWXO
 	case number != unix.SYS_FGETXATTR && mode&unix.S_IFMT == unix.S_IFDIR:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
@@ -253,7 +254,7 @@ func (fs *fileSystem) waitForBlockedChange(target *node) {
 	}
 	fs.waitForCall(reply.threadCall, blockedChangeTimeout, func() bool {
 		// Only a thread that waits for a page has set its size. A runnable one would undo the next holder's.
-		state, _ := readThreadActivity(reply.request.ThreadID)
+		state, _ := callerinfo.ReadActivity(reply.request.ThreadID)
 		fs.mutex.Lock()
 		defer fs.mutex.Unlock()
 		return reply.isApplied.Load() || !fs.forcePageRequests(target) && state == "D"

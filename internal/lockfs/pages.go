@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
@@ -91,7 +92,7 @@ func (fs *fileSystem) readPinnedPages(from caller, opened *handle, buffer []byte
 	fs.mutex.Unlock()
 	if hasWriter && err == nil {
 		read := newThreadCall(from, fusedev.OpcodeRead, target)
-		read.counter, read.count = "syscr", readIOCounters(from.threadID).getCount("syscr")
+		read.counter, read.count = "syscr", callerinfo.ReadIOCounters(from.threadID).GetCount("syscr")
 		target.size.lastShortRead.Store(&read)
 	}
 	return length, err

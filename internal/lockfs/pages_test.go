@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
@@ -21,17 +22,17 @@ func TestShortReadOfRunnableThreadOutlastsItsDeadline(t *testing.T) {
 	}()
 	threadID, initialTicks := uint32(reader.Process.Pid), 0
 	clustertest.WaitUntil(t, "the reader is in its loop", func() bool {
-		_, initialTicks = readThreadActivity(threadID)
+		_, initialTicks = callerinfo.ReadActivity(threadID)
 		return initialTicks >= 10
 	})
-	readCount, isCounted := readThreadNumber(threadID, "io", "syscr", 10)
+	readCount, isCounted := callerinfo.ReadNumber(threadID, "io", "syscr", 10)
 	if !isCounted {
 		t.Skip("the kernel has no I/O accounting")
 	}
 	reportFalse := func() bool { return false }
 	call := threadCall{request: fusedev.Summary{ThreadID: threadID}, counter: "syscr", count: readCount}
 	call.waitForEnd(0, reportFalse, reportFalse)
-	if _, ticks := readThreadActivity(threadID); ticks < initialTicks+callEndTicks {
+	if _, ticks := callerinfo.ReadActivity(threadID); ticks < initialTicks+callEndTicks {
 		t.Errorf("the wait ended after %d ticks of the reader: expected %d", ticks-initialTicks, callEndTicks)
 	}
 }

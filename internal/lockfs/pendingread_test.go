@@ -11,6 +11,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 )
 
 // A kernel that gets a smaller size zeroes the last page past it once that page is read, even if the file has grown since.
@@ -70,7 +71,7 @@ func checkPendingRead(f *fixture, name string, callNeedsWriteLock bool, call fun
 	thirdGrant := enqueueOperation(func() error { return acquireLock(2) })
 	f.check(os.Remove(controlDirectory + "/mapped"))
 	clustertest.WaitUntil(f, "the page fault waits", func() bool {
-		state, _ := readThreadActivity(uint32(mapper.Process.Pid))
+		state, _ := callerinfo.ReadActivity(uint32(mapper.Process.Pid))
 		return state == "D"
 	})
 	f.expectPending("the page fault", mapperResult)

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
@@ -58,7 +58,7 @@ func (fs *fileSystem) runAsCaller(from fuse.Caller, operation func() error) (err
 	if fs.source.isNFS {
 		ownGroups, err := unix.Getgroups()
 		if err == nil {
-			err = unix.Setgroups(readThreadGroups(from.Pid)) // Unlike syscall.Setgroups, it changes one thread.
+			err = unix.Setgroups(callerinfo.ReadGroups(from.Pid)) // Unlike syscall.Setgroups, it changes one thread.
 		}
 		if err != nil {
 			return err
@@ -76,15 +76,6 @@ func checkRestoration(err error) {
 	if err != nil {
 		panic(fmt.Sprintf("restore the credentials of thread %d: %v", unix.Gettid(), err))
 	}
-}
-
-func readThreadGroups(threadID uint32) (groupIDs []int) {
-	for _, text := range readThreadField(threadID, "status", "Groups") {
-		if groupID, err := strconv.Atoi(text); err == nil {
-			groupIDs = append(groupIDs, groupID)
-		}
-	}
-	return groupIDs
 }
 
 // setThreadOwner sets the file system IDs of the thread and keeps its capabilities.
@@ -106,16 +97,16 @@ func setThreadOwner(owner fuse.Owner) error {
 }
 
 func isGroupMember(from fuse.Caller, groupID uint32) bool {
-	return from.Gid == groupID || slices.Contains(readThreadGroups(from.Pid), int(groupID))
+	return from.Gid == groupID || slices.Contains(callerinfo.ReadGroups(from.Pid), int(groupID))
 }
 
 // hasCapability reports whether from has capability in a user namespace that contains userID.
 func hasCapability(from fuse.Caller, capability int, userID uint32) bool {
-	capabilities, isKnown := readThreadNumber(from.Pid, "status", "CapEff", 16)
+	capabilities, isKnown := callerinfo.ReadNumber(from.Pid, "status", "CapEff", 16)
 	if !isKnown || capabilities&(1<<capability) == 0 {
 		return !isKnown && from.Uid == 0
 	}
-	for line := range strings.Lines(readThreadFile(from.Pid, "uid_map")) {
+	for line := range strings.Lines(callerinfo.ReadFile(from.Pid, "uid_map")) {
 		var innerID, firstID, count uint32
 		if _, err := fmt.Sscan(line, &innerID, &firstID, &count); err == nil && userID-firstID < count {
 			return true

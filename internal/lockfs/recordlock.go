@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 )
 
 // Record locks are those of fcntl(2), of a process or of an open file. Each owner on each file is a RangeOwner.
@@ -95,7 +96,7 @@ func (fs *fileSystem) isOFDHolder(request advisoryRequest) bool {
 	if isHolder, _ := fs.advisory.findHolder(request.node, request.owner); !isHolder || request.owner.isFlock {
 		return false
 	}
-	number, arguments, isKnown := readCallArguments(request.from.threadID)
+	number, arguments, isKnown := callerinfo.ReadCallArguments(request.from.threadID)
 	return isKnown && number == unix.SYS_FCNTL && uint32(arguments[1]) == unix.F_OFD_SETLKW
 }
 

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 )
 
 // The kernel splits a system call into lookups and a final request, and decides part of the result in between. Another
@@ -276,7 +278,7 @@ var legacyCreations = []int{83, 86, 88, 133}
 
 // mayCreateName is false if the thread, which waits for a reply, is known to be in a call that adds no name to a directory.
 func mayCreateName(threadID uint32) bool {
-	number, arguments, isKnown := readCallArguments(threadID)
+	number, arguments, isKnown := callerinfo.ReadCallArguments(threadID)
 	kind := classifyCall(threadID, number, arguments)
 	return !isKnown || !slices.Contains([]callType{callOther, callChdir, callOpen}, kind) ||
 		slices.Contains([]int{unix.SYS_MKDIRAT, unix.SYS_LINKAT, unix.SYS_SYMLINKAT, unix.SYS_MKNODAT, unix.SYS_BIND}, number) ||
@@ -285,7 +287,7 @@ func mayCreateName(threadID uint32) bool {
 
 // readCallType examines a thread that waits for a reply.
 func readCallType(threadID uint32) callType {
-	number, arguments, isKnown := readCallArguments(threadID)
+	number, arguments, isKnown := callerinfo.ReadCallArguments(threadID)
 	if !isKnown {
 		return callUnknown
 	}
@@ -317,7 +319,7 @@ func classifyCall(threadID uint32, number int, arguments [6]uint64) callType {
 	case unix.SYS_OPENAT:
 		return getOpenType(arguments[openFlagsIndex])
 	case unix.SYS_OPENAT2:
-		if flags := (transferCall{}).readWords(threadID, arguments[openFlagsIndex], 1); len(flags) == 1 {
+		if flags := (callerinfo.TransferCall{}).ReadWords(threadID, arguments[openFlagsIndex], 1); len(flags) == 1 {
 			return getOpenType(flags[0])
 		}
 		return callUnknown

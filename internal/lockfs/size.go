@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
@@ -184,7 +185,7 @@ func (fs *fileSystem) waitForLastReply(from caller, target *node, size uint64) e
 	isApplied := func() bool {
 		// A thread does not wait for its readahead, so the request of from may be older than the reply.
 		if from.threadID == reply.request.ThreadID && !reply.isApplied.Load() && !fs.hasRequest(reply.request) {
-			if state, _ := readThreadActivity(from.threadID); state != "R" {
+			if state, _ := callerinfo.ReadActivity(from.threadID); state != "R" {
 				target.size.observeRequest(from)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 )
 
 const (
@@ -230,7 +231,7 @@ func (fs *fileSystem) hasRunnableRefresh(target *node) bool {
 	for key, value := range fs.ownThreads.Range {
 		threadID, _ := key.(uint32)
 		if refresh, _ := value.(*sizeRefresh); refresh != nil && refresh.target == target {
-			if state, _ := readThreadActivity(threadID); state == "R" {
+			if state, _ := callerinfo.ReadActivity(threadID); state == "R" {
 				return true
 			}
 		}

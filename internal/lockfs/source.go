@@ -9,6 +9,8 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 )
 
 // coherentTypes are the file system types that show a finished change to every reader, with stable inode numbers.
@@ -94,7 +96,7 @@ func checkCoherence(fileSystemType string, options []string) error {
 
 // readMountInfo returns the mount that contains descriptor.
 func readMountInfo(descriptor int) (*mountinfo.Info, error) {
-	mountID, isKnown := readThreadNumber(uint32(os.Getpid()), fmt.Sprint("fdinfo/", descriptor), "mnt_id", 10)
+	mountID, isKnown := callerinfo.ReadNumber(uint32(os.Getpid()), fmt.Sprint("fdinfo/", descriptor), "mnt_id", 10)
 	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (isSkipped, isLast bool) {
 		return !isKnown || uint64(mount.ID) != mountID, false
 	})

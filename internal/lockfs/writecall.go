@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
@@ -67,9 +68,9 @@ func (fs *fileSystem) beginWrite(from caller, target *node, in *fuse.WriteIn) *w
 	fs.mutex.Lock()
 	previous := cmp.Or(target.lastWrite, target.abandonedWrite)
 	fs.mutex.Unlock()
-	counters, isSameThread := readIOCounters(from.threadID), previous != nil && previous.request == request.request
-	request.counter, request.count = "syscw", counters.getCount("syscw")
-	request.accountedBytes = counters.getCount("write_bytes")
+	counters, isSameThread := callerinfo.ReadIOCounters(from.threadID), previous != nil && previous.request == request.request
+	request.counter, request.count = "syscw", counters.GetCount("syscw")
+	request.accountedBytes = counters.GetCount("write_bytes")
 	mayBeSameCall := isSameThread && request.count == previous.count &&
 		request.accountedBytes-previous.accountedBytes < uint64(in.Size)
 	isSameCall := mayBeSameCall && in.Offset == previous.endOffset &&
@@ -88,12 +89,12 @@ func (fs *fileSystem) beginWrite(from caller, target *node, in *fuse.WriteIn) *w
 
 // isCallCounted reports whether the thread's I/O counters tell its current write from its previous one.
 func (fs *fileSystem) isCallCounted(threadID uint32) bool {
-	return fs.accountsWriteCalls.Load() || isSynchronousWrite(readCallArguments(threadID))
+	return fs.accountsWriteCalls.Load() || isSynchronousWrite(callerinfo.ReadCallArguments(threadID))
 }
 
 func isSynchronousWrite(number int, _ [6]uint64, isKnown bool) bool {
-	call, _ := findTransferCall(number)
-	return isKnown && call.isWrite && !call.isCopy
+	call, _ := callerinfo.FindTransferCall(number)
+	return isKnown && call.IsWrite && !call.IsCopy
 }
 
 // endWrite precedes the end of the request's pin.
@@ -108,12 +109,12 @@ func (fs *fileSystem) endWrite(target *node, request *writeRequest) {
 
 // mayBeWriting reports whether a blocked thread may be in a call that must be atomic. sendfile, for example, is not.
 func mayBeWriting(threadID uint32) bool {
-	number, _, isKnown := parseCallArguments(readThreadFile(threadID, "syscall"))
+	number, _, isKnown := callerinfo.ParseCallArguments(callerinfo.ReadFile(threadID, "syscall"))
 	if !isKnown {
 		return threadID != 0
 	}
-	call, _ := findTransferCall(number)
-	return call.isWrite && !call.isCopy || call.isBatch || number == unix.SYS_IO_URING_ENTER
+	call, _ := callerinfo.FindTransferCall(number)
+	return call.IsWrite && !call.IsCopy || call.IsBatch || number == unix.SYS_IO_URING_ENTER
 }
 
 // waitForNextRequest returns once the call of last has ended, isReplaced reports true, or nextRequestTimeout has passed.
@@ -125,9 +126,9 @@ func (fs *fileSystem) waitForNextRequest(last *writeRequest, isReplaced func() b
 	}
 	// A thread also sleeps interruptibly in a fault on its buffer, if that is a mapping on a FUSE file system.
 	mayBeInCall := func() bool {
-		content := readThreadFile(threadID, "syscall")
-		return readIOCounters(threadID).getCount(call.counter) == call.count &&
-			(isSynchronousWrite(parseCallArguments(content)) || content == "" && last.isLarge && fs.isReadingPages(threadID))
+		content := callerinfo.ReadFile(threadID, "syscall")
+		return callerinfo.ReadIOCounters(threadID).GetCount(call.counter) == call.count &&
+			(isSynchronousWrite(callerinfo.ParseCallArguments(content)) || content == "" && last.isLarge && fs.isReadingPages(threadID))
 	}
 	for !isReplaced() && mayBeInCall() {
 		if time.Now().After(deadline) {
@@ -193,7 +194,7 @@ func (n *node) recordWriteResult(from caller, err error) {
 	var failed *threadCall
 	if err != nil {
 		failed = new(newThreadCall(from, fusedev.OpcodeWrite, n))
-		failed.counter, failed.count = "syscw", readIOCounters(from.threadID).getCount("syscw")
+		failed.counter, failed.count = "syscw", callerinfo.ReadIOCounters(from.threadID).GetCount("syscw")
 	}
 	n.failedWrite.Store(failed)
 }
@@ -203,12 +204,12 @@ func (n *node) recordWriteResult(from caller, err error) {
 func (n *node) isWriteRollback(from caller, size uint64) bool {
 	failed := n.failedWrite.Swap(nil)
 	if failed == nil || failed.request.ThreadID != from.threadID ||
-		readIOCounters(from.threadID).getCount(failed.counter) != failed.count {
+		callerinfo.ReadIOCounters(from.threadID).GetCount(failed.counter) != failed.count {
 		return false
 	}
-	if number, _, isKnown := readCallArguments(from.threadID); isKnown {
-		call, _ := findTransferCall(number)
-		return call.isBatch || number == unix.SYS_IO_URING_ENTER
+	if number, _, isKnown := callerinfo.ReadCallArguments(from.threadID); isKnown {
+		call, _ := callerinfo.FindTransferCall(number)
+		return call.IsBatch || number == unix.SYS_IO_URING_ENTER
 	}
 	return n.size.history.hasRecord(func(record sizeRecord) bool { return record.size == size })
 }

@@ -1,4 +1,4 @@
-package lockfs
+package callerinfo
 
 import (
 	"fmt"
@@ -31,8 +31,8 @@ type threadFile struct {
 // openThreadFiles is a direct-mapped cache. A reader takes its file out, since a read can wait for the thread.
 var openThreadFiles [openThreadFileCount]atomic.Pointer[threadFile]
 
-// readThreadFile returns a file of the thread in /proc, which is empty if the thread is not visible.
-func readThreadFile(threadID uint32, fileName string) string {
+// ReadFile returns a file of the thread in /proc, which is empty if the thread is not visible.
+func ReadFile(threadID uint32, fileName string) string {
 	if nameIndex := slices.Index(reusedThreadFiles, fileName); nameIndex >= 0 {
 		slot := &openThreadFiles[(threadID+uint32(nameIndex))%openThreadFileCount]
 		if content, isComplete := readReusedThreadFile(slot, threadID, fileName); isComplete {
@@ -73,6 +73,6 @@ func readReusedThreadFile(slot *atomic.Pointer[threadFile], threadID uint32, fil
 // close accepts nil.
 func (f *threadFile) close() {
 	if f != nil {
-		closeDescriptor(f.descriptor)
+		_ = unix.Close(f.descriptor) // It was only read.
 	}
 }
