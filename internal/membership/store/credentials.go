@@ -44,14 +44,25 @@ func newCredentialCipher(clusterKey []byte) cipher.AEAD {
 	return aead
 }
 
-// convertDevices returns stored with the result of convert for each device in its log.
-func (s *File) convertDevices(stored *State, convert func(fence.Device, cipher.AEAD) (fence.Device, bool)) *State {
+// convertedConfigs maps the immutable configurations of a state's members to their conversions.
+type convertedConfigs map[*fence.Config]*fence.Config
+
+// convertDevices returns stored with the result of convert for each device in its log. It reuses earlier, which is
+// the second result of a call with the same function, or nil.
+func (s *File) convertDevices(
+	stored *State, earlier convertedConfigs, convert func(fence.Device, cipher.AEAD) (fence.Device, bool),
+) (*State, convertedConfigs) {
 	if s.credentialCipher == nil || stored == nil || stored.Log == nil || stored.Log.State == nil {
-		return stored
+		return stored, nil
 	}
+	configs := make(convertedConfigs, len(earlier))
 	convertRecords := func(records []replicated.Record) (hasChanged bool) {
 		for index := range records {
-			if records[index].Fence == nil {
+			original := records[index].Fence
+			if original == nil {
+				continue
+			} else if known := earlier[original]; known != nil { // An entry's configurations are new at each call.
+				records[index].Fence, configs[original] = known, known
 				continue
 			}
 			config := *records[index].Fence
@@ -60,7 +71,7 @@ func (s *File) convertDevices(stored *State, convert func(fence.Device, cipher.A
 				converted, isConverted := convert(device, s.credentialCipher)
 				config.Devices, hasChanged = append(config.Devices, converted), hasChanged || isConverted
 			}
-			records[index].Fence = &config
+			records[index].Fence, configs[original] = &config, &config
 		}
 		return hasChanged
 	}
@@ -84,5 +95,5 @@ func (s *File) convertDevices(stored *State, convert func(fence.Device, cipher.A
 		}
 		log.Entries[index].Data = data
 	}
-	return &result
+	return &result, configs
 }

@@ -74,6 +74,8 @@ type File struct {
 	// credentialCipher is nil without SetClusterKey.
 	credentialCipher cipher.AEAD
 	otherCiphers     []cipher.AEAD
+	// sealedConfigs spares the next Save the encryption for each member that the last one had.
+	sealedConfigs convertedConfigs
 }
 
 // OpenFile creates dataDirectory if necessary, and locks it.
@@ -132,7 +134,8 @@ func (s *File) Load() (*State, error) {
 	})
 	switch {
 	case err == nil || errors.Is(err, fs.ErrNotExist):
-		return s.convertDevices(stored, s.unsealCredentials), nil
+		stored, _ = s.convertDevices(stored, nil, s.unsealCredentials)
+		return stored, nil
 	case errors.Is(err, bolterrors.ErrTimeout):
 		err = errInUse
 	case indicatesDamage(err):
@@ -203,13 +206,19 @@ func (s *File) Save(stored *State) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	isRetired := stored.Log != nil && replicated.GetAppointmentVersion(stored.Log.VoterID) <= stored.RetiredVersion
-	stored = s.convertDevices(stored, func(device fence.Device, aead cipher.AEAD) (fence.Device, bool) {
+	if isRetired {
+		s.sealedConfigs = nil
+	}
+	stored, s.sealedConfigs = s.convertDevices(stored, s.sealedConfigs, func(device fence.Device, aead cipher.AEAD) (fence.Device, bool) {
 		sealed, hasChanged := device.SealCredentials(aead)
 		if isRetired { // The voters have later logs, so no fence needs these credentials.
 			sealed.SealedParameters, hasChanged = nil, true
 		}
 		return sealed, hasChanged
 	})
+	if isRetired {
+		s.sealedConfigs = nil
+	}
 	s.savedData, s.bootRecordPath = codec.EncodeJSON(stored), getBootRecordPath(s.path, stored)
 	err := s.saveData(s.savedData, stored.Provenance)
 	if err != nil {
