@@ -101,6 +101,9 @@ type session struct {
 	// It was sent at stateSendTime, which is zero if it may have been lost.
 	sentVersion, awaitedVersion uint64
 	stateSendTime               time.Duration
+	// A worker gets no change after neededVersion before deferralDeadline.
+	neededVersion    uint64
+	deferralDeadline time.Duration
 	// callTime is when this coordinator announced itself to the member, or zero.
 	callTime time.Duration
 	// leaveTime is when the member first asked to leave.
@@ -158,7 +161,7 @@ func (m *Machine) startCoordinator() {
 		witnessContacts: map[uint32]witnessContact{}, deltas: map[uint64]*sharedDelta{},
 		detector: detector.New(m.config.Node, m.config.FailureTimeout, m.now),
 	}
-	m.coordinator, c.workers, c.jobReporters = c, workerPlanner{coordinator: c}, map[view.MemberID]*session{}
+	m.coordinator, c.workers, c.jobReporters = c, workerPlanner{coordinator: c, roundDeadline: m.now + m.config.FailureTimeout}, map[view.MemberID]*session{}
 	m.replica.quorumDeadline = m.now + m.replica.getQuorumTimeout()
 	m.logger.Info("became the coordinator", "term", c.term)
 	current := c.getState()
@@ -213,12 +216,12 @@ func (c *coordinator) createSessions(members []replicated.Record, sentVersion ui
 			continue
 		}
 		c.sessions[member.ID] = &session{
-			createTime: c.now, grantTime: c.now, sentVersion: sentVersion, deathCause: member.Cause,
+			createTime: c.now, grantTime: c.now, sentVersion: sentVersion, neededVersion: c.getState().Version, deathCause: member.Cause,
 		}
 		if member.Stage == replicated.StageAlive {
 			c.detector.AddMember(c.now, detector.Member{
 				Target: newProbeTarget(&member), Node: member.Node, FailureTimeout: member.FailureTimeout,
-				Role: member.Role, Rack: member.Rack, Site: member.Site,
+				Rack: member.Rack, Site: member.Site,
 			})
 		}
 	}

@@ -56,8 +56,10 @@ func (m *Machine) newSnapshotReport() probeReport {
 func (m *Machine) sendProbes() {
 	targets, deadline := m.probing.prober.TakeDueTargets(m.now)
 	for _, target := range targets {
-		m.probing.prober.SetBlockedLocally(target.ID, m.config.IsBlockedLocally(target.Address))
-		m.probing.prober.ExamineSilence(target.ID, m.config.ExamineHandshakes)
+		if !target.IsWorker && !m.isWorker() { // This evidence is costly, and decides only between two servers.
+			m.probing.prober.SetBlockedLocally(target.ID, m.config.IsBlockedLocally(target.Address))
+			m.probing.prober.ExamineSilence(target.ID, m.config.ExamineHandshakes)
+		}
 		m.sendProbe(target)
 	}
 	m.wakeAt(deadline)
@@ -79,7 +81,7 @@ func (m *Machine) answerProbe(message *Message) {
 }
 
 func newProbeTarget(r *replicated.Record) detector.Target {
-	return detector.Target{ID: r.ID, Address: r.Address, Incarnation: r.Incarnation}
+	return detector.Target{ID: r.ID, Address: r.Address, Incarnation: r.Incarnation, IsWorker: r.IsWorker()}
 }
 
 // restoreSuspicions continues the counts of the previous coordinator.

@@ -12,6 +12,9 @@ import (
 type diskState struct {
 	requestedSerial, startedSerial, durableSerial uint64
 
+	// deferredTime, unless it is zero, is when a write is requested for what deferWrite has left unsaved.
+	deferredTime time.Duration
+
 	isWriting bool
 	startTime time.Duration
 	retryTime time.Duration
@@ -22,14 +25,32 @@ type diskState struct {
 
 // requestWrite returns the value of durableSerial from which the present state is durable.
 func (d *diskState) requestWrite() uint64 {
-	d.requestedSerial++
+	d.requestedSerial, d.deferredTime = d.requestedSerial+1, 0
 	return d.requestedSerial
 }
 
 func (d *diskState) isClean() bool { return d.durableSerial == d.requestedSerial }
 
+// deferWrite is requestWrite for a hint that nothing waits for. Among many workers, it lets the next write take it along.
+func (m *Machine) deferWrite() {
+	var delay time.Duration
+	if known := m.member.state; known != nil && len(known.Voters) > 1 {
+		delay = ScaleBoundedInterval(m.config.FailureTimeout/2, len(known.Workers))
+	}
+	if delay == 0 {
+		m.disk.requestWrite()
+	} else if m.disk.deferredTime == 0 {
+		m.disk.deferredTime = m.now + delay
+	}
+}
+
 func (m *Machine) startWrite() {
 	d := &m.disk
+	if d.deferredTime > m.now {
+		m.wakeAt(d.deferredTime)
+	} else if d.deferredTime != 0 {
+		d.requestWrite()
+	}
 	if d.isClean() || d.isWriting {
 		return
 	}

@@ -16,6 +16,13 @@ const deltaSeparator = 0
 // maxDeltaLength bounds a delta after decompression.
 const maxDeltaLength = 64 << 20
 
+// compressors holds writers, each of which takes over 1 MB.
+var compressors = sync.Pool{New: func() any {
+	writer, err := flate.NewWriter(nil, flate.BestSpeed)
+	requireSuccess(err)
+	return writer
+}}
+
 // sharedDelta is the state or the changes of an update that many members receive.
 // It is encoded once, by the first writer that needs it.
 type sharedDelta struct {
@@ -27,9 +34,10 @@ type sharedDelta struct {
 func (d *sharedDelta) getCompressed() []byte {
 	d.once.Do(func() {
 		var buffer bytes.Buffer
-		writer, err := flate.NewWriter(&buffer, flate.BestSpeed)
-		requireSuccess(err)
-		_, err = writer.Write(codec.EncodeJSON(&d.update))
+		writer, _ := compressors.Get().(*flate.Writer)
+		defer compressors.Put(writer)
+		writer.Reset(&buffer)
+		_, err := writer.Write(codec.EncodeJSON(&d.update))
 		requireSuccess(err)
 		requireSuccess(writer.Close())
 		d.compressed = buffer.Bytes()

@@ -15,6 +15,9 @@ import (
 // maxUnreachableCount bounds the peers in one report. Those that cannot reach its sender report that too.
 const maxUnreachableCount = 64
 
+// workerEpochSaveInterval spares thousands of disks a write for each view. The servers store every epoch.
+const workerEpochSaveInterval = time.Minute
+
 // member is the role of every node: it joins, renews its lease and follows the state.
 type member struct {
 	*Machine
@@ -49,6 +52,8 @@ type member struct {
 	// savedEpoch and voterHints are kept on disk.
 	savedEpoch uint32
 	voterHints []replicated.Peer
+	// A worker starts no write for a new epoch before epochSaveTime.
+	epochSaveTime time.Duration
 
 	// target is the presumed coordinator. A coordinator was last heard at
 	// contactTime, and first heard at firstContactTime, if hasContact.
@@ -271,22 +276,21 @@ func (m *member) handleUpdate(u *update, isAddressed bool) {
 	if u.State != nil && (next == nil || u.State.Version > next.Version) {
 		next = u.State
 	}
-	for _, c := range u.Changes {
-		if next != nil && c.Version <= next.Version {
-			continue
-		}
-		if next == nil || c.Version > next.Version+1 {
-			m.sendNow() // The renewal tells the coordinator which changes are missing.
-			break
-		}
-		applied, err := next.ApplyChange(c)
-		if err != nil {
+	changes := u.Changes
+	for next != nil && len(changes) > 0 && changes[0].Version <= next.Version {
+		changes = changes[1:]
+	}
+	if len(changes) > 0 && (next == nil || changes[0].Version > next.Version+1) {
+		m.sendNow() // The renewal tells the coordinator which changes are missing.
+	} else if len(changes) > 0 {
+		if applied, err := next.ApplyChange(changes...); err != nil {
 			m.logger.Error("dropped a malformed change", "error", err)
-			break
+		} else {
+			next = applied
 		}
-		next = applied
 	}
 	if next != m.state {
+		m.state = next
 		if !m.isWorker() || len(next.Voters) == 1 { // An only voter asks every member for its position.
 			m.raiseWitnessRecord(store.WitnessRecord{Position: store.Position{Term: u.Term, Version: next.Version}})
 		}
@@ -364,10 +368,12 @@ func (m *member) saveHints() {
 	for _, v := range m.state.Voters {
 		hints = append(hints, v.Peer)
 	}
-	if m.state.Epoch > m.savedEpoch || !slices.Equal(hints, m.voterHints) {
-		m.savedEpoch, m.voterHints = max(m.savedEpoch, m.state.Epoch), hints
+	isEpochDue := m.state.Epoch > m.savedEpoch && (!m.isWorker() || m.now >= m.epochSaveTime)
+	if isEpochDue || !slices.Equal(hints, m.voterHints) {
+		m.epochSaveTime = m.now + workerEpochSaveInterval
 		m.disk.requestWrite()
 	}
+	m.savedEpoch, m.voterHints = max(m.savedEpoch, m.state.Epoch), hints
 }
 
 func (m *member) publishState(id view.MemberID) {

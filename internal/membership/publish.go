@@ -41,8 +41,11 @@ func (c *coordinator) sendUpdate(member *replicated.Record, lease *grant) {
 		return
 	}
 	s := c.sessions[member.ID]
-	u := c.newUpdate(s.sentVersion)
-	if s.sentVersion != c.getState().Version {
+	u := &update{Term: c.term}
+	isDeferred := member.IsWorker() && s.sentVersion >= s.neededVersion && c.now < s.deferralDeadline
+	if s.sentVersion != c.getState().Version && !isDeferred {
+		u = c.newUpdate(s.sentVersion)
+		s.deferralDeadline = c.now + ScaleBoundedInterval(c.config.FailureTimeout/2, len(c.sessions))
 		if s.sentVersion = c.getState().Version; s.awaitedVersion == 0 {
 			s.awaitedVersion, s.stateSendTime = s.sentVersion, c.now
 		}
@@ -62,24 +65,25 @@ func (c *coordinator) noteConfirmedVersion(s *session, version uint64) {
 	}
 }
 
-// listReceivers returns the members that get the change applied at once. If it concerns only workers, those are the
-// servers and these workers. The others get it with their next lease.
-func (c *coordinator) listReceivers(previous *replicated.State, applied *replicated.Change) (receivers []*replicated.Record) {
+// pushChange sends the change applied to the members that need it at once. If it concerns only workers, those are the
+// servers and these workers. The others get it with a lease, together with further changes.
+func (c *coordinator) pushChange(previous *replicated.State, applied *replicated.Change) {
 	current, workers := c.getState(), applied.Members
 	if applied.Epoch != previous.Epoch || !slices.Equal(applied.Voters, previous.Voters) || previous.IsQuorumStopped() {
 		workers = current.Workers
 	}
 	for index := range current.Members {
-		receivers = append(receivers, &current.Members[index])
+		c.sendUpdate(&current.Members[index], nil)
 	}
 	for index := range workers {
-		// A silent worker asks when it returns. A message to it would cost a dial.
-		worker := &workers[index]
-		if worker.IsWorker() && (!worker.IsDemoted() || c.sessions[worker.ID].isRenewing(c.now, worker.FailureTimeout)) {
-			receivers = append(receivers, worker)
+		if worker := &workers[index]; worker.IsWorker() {
+			s := c.sessions[worker.ID]
+			// A silent worker asks when it returns. A message to it would cost a dial.
+			if s.neededVersion = applied.Version; !worker.IsDemoted() || s.isRenewing(c.now, worker.FailureTimeout) {
+				c.sendUpdate(worker, nil)
+			}
 		}
 	}
-	return receivers
 }
 
 // publishChange sends the change that led from previous to the current state.
@@ -100,6 +104,7 @@ func (c *coordinator) publishChange(previous *replicated.State, applied *replica
 			continue // A predecessor has no session.
 		}
 		if member := previous.FindMember(departed.ID); member.Stage == replicated.StageAlive && departed.Cause == "" {
+			c.sessions[member.ID].neededVersion = applied.Version
 			c.sendUpdate(member, nil)
 			c.addPendingExit(member)
 		}
@@ -112,9 +117,7 @@ func (c *coordinator) publishChange(previous *replicated.State, applied *replica
 	}
 	c.createSessions(applied.Members, 0)
 	c.endPredecessorSessions(applied.Members)
-	for _, member := range c.listReceivers(previous, applied) {
-		c.sendUpdate(member, nil)
-	}
+	c.pushChange(previous, applied)
 	for _, departed := range applied.Departures {
 		if join := c.joins[departed.Node]; join != nil {
 			c.sendJoinReply(join)

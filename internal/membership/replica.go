@@ -321,7 +321,7 @@ func (r *replica) processReady() bool {
 	requireSuccess(r.storage.Append(ready.Entries))
 	if !raft.IsEmptyHardState(ready.HardState) {
 		r.storage.UpdateHardState(ready.HardState)
-		r.disk.requestWrite() // Nothing waits for a new commit index.
+		r.deferWrite() // Nothing waits for a new commit index. MustSync covers the term and the vote.
 	}
 	if ready.MustSync || hasSnapshot {
 		r.readySerial = r.disk.requestWrite()

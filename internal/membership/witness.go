@@ -43,13 +43,15 @@ type termLimit struct{ incarnation, term uint64 }
 func (m *Machine) raiseWitnessRecord(record store.WitnessRecord) {
 	if merged := m.witness.Merge(record); merged != m.witness {
 		m.witness = merged
-		m.disk.requestWrite()
+		m.deferWrite()
 	}
 }
 
 func (m *Machine) handleWitnessQuery(message *Message) {
 	query := message.WitnessQuery
-	m.raiseWitnessRecord(query.Record)
+	if m.raiseWitnessRecord(query.Record); m.disk.deferredTime != 0 {
+		m.disk.requestWrite()
+	}
 	m.raiseSavedEpoch(query.Epoch)
 	if query.Record.ReservedTerm > m.termLimits[message.From.Node].term {
 		m.termLimits[message.From.Node] = termLimit{incarnation: message.Incarnation, term: query.Record.ReservedTerm}

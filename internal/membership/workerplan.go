@@ -27,6 +27,8 @@ type workerPlanner struct {
 	minPlanTime time.Duration
 	// resumeTime ends the last period in which the coordinator was paused or had no quorum. No silence counts from before it.
 	resumeTime time.Duration
+	// Until roundDeadline, the servers may wait for the workers' reports on a change of the shards.
+	roundDeadline time.Duration
 }
 
 // planChange adds the due changes of workers to d, whose servers and shards are final. It returns the modified records.
@@ -35,6 +37,9 @@ func (p *workerPlanner) planChange(d *draft, mayRaiseEpoch bool) []replicated.Re
 	c, current := p.coordinator, p.coordinator.getState()
 	if !c.hasRecentQuorum() {
 		p.resumeTime = c.now
+	}
+	if d.changesMembers(current) {
+		p.roundDeadline = c.now + c.config.FailureTimeout
 	}
 	if c.now < p.minPlanTime {
 		c.planSoon(p.minPlanTime)
@@ -71,7 +76,7 @@ func (p *workerPlanner) planChange(d *draft, mayRaiseEpoch bool) []replicated.Re
 		d.Epoch = d.getNextEpoch()
 	}
 	if len(modified) > 0 || len(d.departed) > serverDepartureCount { // Each server receives the change, and each voter stores it.
-		interval := ScaleBoundedInterval(c.timing.heartbeat/2, d.CountMembers())
+		interval := ScaleBoundedInterval(c.timing.heartbeat, d.CountMembers())
 		p.minPlanTime = p.limiter.reserveTime(c.now, interval, workerBurstCount)
 	}
 	return modified
@@ -106,7 +111,7 @@ func (p *workerPlanner) planDemotions(d *draft) {
 		case !mayDemote || c.announcement.isPending[worker.Address]:
 		case c.now >= p.getDemotionTime(worker, s):
 			worker.DemotedEpoch, worker.DemotionUnixMilli = d.WorkerVersion+1, c.config.GetWallTime().UnixMilli()
-			s.proposedDemotionEpoch = worker.DemotedEpoch
+			s.demotionTime, s.proposedDemotionEpoch = c.now, worker.DemotedEpoch
 		case s.isReported || s.deathCause != "": // The others wait for the plan of the next quorum check.
 			c.planSoon(p.getDemotionTime(worker, s))
 		}
@@ -116,15 +121,18 @@ func (p *workerPlanner) planDemotions(d *draft) {
 // getDemotionTime returns when worker, whose session is s, counts as silent. That is never within a service lease.
 func (p *workerPlanner) getDemotionTime(worker *replicated.Record, s *session) time.Duration {
 	intervals, lastTime := newTiming(worker.FailureTimeout), max(s.createTime, s.serviceTime)
-	timeout := intervals.renewal + intervals.heartbeat
+	timeout := intervals.election
 	switch {
 	case s.deathCause != "":
 		return lastTime + intervals.serviceExpiry
-	case s.renewal == nil: // It may have to connect, or to decode the state.
-		timeout += ScaleBoundedInterval(intervals.renewal, len(p.coordinator.sessions))
-	case s.isReported && s.renewal.Service.IsActive:
+	case !s.isReported && p.coordinator.now >= p.roundDeadline:
+		// Nothing waits for it, and in an overloaded large cluster its demotion and promotion would add to the load.
+		timeout += ScaleBoundedInterval(intervals.lease-timeout, len(p.coordinator.sessions))
+	case !s.isReported || s.renewal == nil:
+	case s.demotionTime != 0 && lastTime < s.demotionTime+2*worker.FailureTimeout: // It has just returned, so it may only be slow.
+	case s.renewal.Service.IsActive:
 		timeout = intervals.serviceExpiry
-	case s.isReported:
+	default:
 		timeout = intervals.renewal + 2*intervals.ping
 	}
 	return max(lastTime, s.callTime, p.resumeTime) + timeout

@@ -72,7 +72,7 @@ type MemberSuspicion struct {
 // hasCount reports whether m belongs in a Snapshot. So does a member that has not renewed in this
 // term, since terms can be too short for a suspicion.
 func (d *Detector) hasCount(m *memberState) bool {
-	if m.isWorker() { // Thousands answer a new coordinator one by one.
+	if m.IsWorker { // Thousands answer a new coordinator one by one.
 		return d.isSuspect(m) || m.restoredAge > 0
 	}
 	return m.downtime > 0 || d.isSuspect(m) || !m.hasShownLease && d.getAge(m) >= d.timing.firstRenewal

@@ -15,11 +15,8 @@ type Member struct {
 	Target
 	Node           uint32
 	FailureTimeout time.Duration
-	Role           view.Role
 	Rack, Site     string
 }
-
-func (m *Member) isWorker() bool { return m.Role == view.RoleWorker }
 
 // Renewal is what a member says about itself when it renews its lease.
 type Renewal struct {
@@ -144,6 +141,8 @@ type Detector struct {
 	returnDeadline, congestionDeadline time.Duration
 	// excessTime is the last reading of clock at which the suspects exceeded the memory reserve.
 	excessTime time.Duration
+	// losslessTime is the last reading of clock at which the coordinator was not losing packets.
+	losslessTime time.Duration
 	// No Request is repeated before requestTime, and no handover before handoverTime.
 	requestTime, handoverTime time.Duration
 }
@@ -161,7 +160,7 @@ func New(self uint32, failureTimeout, now time.Duration) *Detector {
 // AddMember starts to monitor member, as if it had just shown a lease.
 func (d *Detector) AddMember(now time.Duration, member Member) {
 	added := &memberState{Member: member, leaseTime: d.clock.getTime(now), outageEnd: noOutage, pendingOutageEnd: noOutage}
-	if d.byID[member.ID], d.byNode[member.Node] = added, added; member.isWorker() {
+	if d.byID[member.ID], d.byNode[member.Node] = added, added; member.IsWorker {
 		d.workers.addWorker(added)
 	} else {
 		d.members = slices.Insert(d.members, searchMember(d.members, member.ID), added)
@@ -174,7 +173,7 @@ func (d *Detector) RemoveMember(id view.MemberID) {
 	switch {
 	case m == nil:
 		return
-	case m.isWorker():
+	case m.IsWorker:
 		d.workers.removeWorker(m)
 	default:
 		d.members = slices.DeleteFunc(d.members, func(other *memberState) bool { return other == m })
@@ -198,7 +197,7 @@ func (d *Detector) RecordRenewal(now time.Duration, id view.MemberID, renewal Re
 	if !renewal.HasLease {
 		return
 	}
-	if m.isLateWithOthers && m.isWorker() {
+	if m.isLateWithOthers && m.IsWorker {
 		d.noteWorkerReturn(m, quorumTime)
 	} else if m.isLateWithOthers {
 		d.returnDeadline, m.repeatDeadline = quorumTime+d.timing.timeout/2, quorumTime+d.timing.timeout
@@ -296,7 +295,7 @@ func (d *Detector) Evaluate(now time.Duration, voters []Voter, isRecovering bool
 
 func (d *Detector) declareDeath(death Death, decision *Decision) {
 	decision.Deaths = append(decision.Deaths, death)
-	if !d.byID[death.ID].isWorker() {
+	if !d.byID[death.ID].IsWorker {
 		d.deathTimes = append(d.deathTimes, d.quorumTime)
 	}
 	d.RemoveMember(death.ID)

@@ -17,6 +17,9 @@ const (
 	membersPerBriefMiss = 16
 )
 
+// maxPromptHandoverCount is the largest number of members with which that causes a handover at once.
+const maxPromptHandoverCount = 256
+
 // updateMiss records whether the evidence on the suspect m points to the coordinator.
 func (d *Detector) updateMiss(m *memberState, results tally, exceedsReserve bool) {
 	own := d.reports[d.self].results[m.ID]
@@ -59,16 +62,27 @@ func (d *Detector) isLosingPackets() bool {
 		slices.ContainsFunc(d.members, hasReturned)
 }
 
+// confirmPacketLoss is isLosingPackets, which in a large cluster must outlast the evidence of one overload.
+// All members would reconnect, and that suspends more of them than a few lost messages do.
+func (d *Detector) confirmPacketLoss() bool {
+	if !d.isLosingPackets() {
+		d.losslessTime = d.quorumTime
+		return false
+	}
+	return len(d.byID) <= maxPromptHandoverCount || d.quorumTime-d.losslessTime > d.timing.fastLinkReport
+}
+
 func (d *Detector) planHandover(now time.Duration, isLinkEnd bool, decision *Decision) {
 	missed := append(d.listMissedMembers(), d.listMissedWorkers()...)
 	isFirstCoordinator := func(m *memberState) bool { return m.formerCoordinator == 0 || m.formerCoordinator == d.self }
 	var reason string
+	isLosingPackets := d.confirmPacketLoss()
 	switch {
 	case now < d.handoverTime:
 		return
 	case slices.ContainsFunc(missed, isFirstCoordinator), len(missed) > 0 && d.quorumTime > d.timing.timeout:
 		reason = "other voters reach members that it does not"
-	case d.isLosingPackets():
+	case isLosingPackets:
 		reason = "it loses messages of several members that other voters receive"
 	case isLinkEnd:
 		reason = "it is an end of a broken link"

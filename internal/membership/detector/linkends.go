@@ -105,7 +105,7 @@ func (d *Detector) judgeLinks(links []*linkState, decision *Decision) (needsHand
 		first, second := d.summarizeEnd(link.Ends[0], link.Ends[1]), d.summarizeEnd(link.Ends[1], link.Ends[0])
 		switch {
 		case !first.isComplete || !second.isComplete || !d.isBroken(link, first, second):
-		case first.Role != second.Role:
+		case first.IsWorker != second.IsWorker:
 			needsHandover = d.judgeWorkerLink(first, second, decision) || needsHandover
 		case (first.Node == d.self || second.Node == d.self) && slices.ContainsFunc(d.listCandidates(), isImpartial):
 			needsHandover = true

@@ -84,10 +84,10 @@ func (d *Detector) updateLinks(elapsed time.Duration) {
 // mayTrackLink keeps some capacity for the links between servers.
 func (d *Detector) mayTrackLink(ends [2]view.MemberID) bool {
 	first, second := d.byID[ends[0]], d.byID[ends[1]]
-	if !first.isWorker() && !second.isWorker() {
+	if !first.IsWorker && !second.IsWorker {
 		return len(d.links) < maxLinkCount
 	}
-	return first.Role != second.Role && !slices.ContainsFunc(ends[:], d.isSuspectWorker) && len(d.links) < maxLinkCount*3/4
+	return first.IsWorker != second.IsWorker && !slices.ContainsFunc(ends[:], d.isSuspectWorker) && len(d.links) < maxLinkCount*3/4
 }
 
 func (d *Detector) updateAges(link *linkState, elapsed time.Duration) {

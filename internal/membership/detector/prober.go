@@ -22,6 +22,7 @@ type Target struct {
 	ID          view.MemberID `json:"id"`
 	Address     string        `json:"address"`
 	Incarnation uint64        `json:"incarnation"`
+	IsWorker    bool          `json:"worker,omitempty"`
 }
 
 // Result is the recent history of the probes of one target. It counts rounds and not time, so that

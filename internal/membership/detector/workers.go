@@ -91,7 +91,7 @@ func (d *Detector) listServersAndWorkers() []*memberState {
 
 // isSuspectWorker reports whether id is a worker whose silence explains each failure of its links.
 func (d *Detector) isSuspectWorker(id view.MemberID) bool {
-	return d.byID[id].isWorker() && d.isSuspect(d.byID[id])
+	return d.byID[id].IsWorker && d.isSuspect(d.byID[id])
 }
 
 // noteWorkerReturn is called when the worker m, which was part of a mass failure, shows a lease at quorumTime.
@@ -237,11 +237,11 @@ func (d *Detector) listMissedWorkers() (missed []*memberState) {
 // judgeWorkerLink removes the worker of a broken link, unless the server fails its other peers too:
 // more other servers than the worker does, or a larger share of its peers while the worker reaches most of its own.
 func (d *Detector) judgeWorkerLink(worker, server linkEnd, decision *Decision) (needsHandover bool) {
-	if server.isWorker() {
+	if server.IsWorker {
 		worker, server = server, worker
 	}
 	workerFailureCount, serverFailures := max(1, len(d.listFailedPeers(worker.memberState))), d.listFailedPeers(server.memberState)
-	failedServerCount := len(slices.DeleteFunc(slices.Clone(serverFailures), func(id view.MemberID) bool { return d.byID[id].isWorker() }))
+	failedServerCount := len(slices.DeleteFunc(slices.Clone(serverFailures), func(id view.MemberID) bool { return d.byID[id].IsWorker }))
 	hasLargerShare := len(serverFailures) > 1 && 2*workerFailureCount <= len(d.members) &&
 		len(serverFailures)*len(d.members) > workerFailureCount*(len(d.byID)-1)
 	switch isServerAtFault := failedServerCount >= workerFailureCount || hasLargerShare || isOnlyLossyEnd(server, worker); {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -284,59 +285,61 @@ func (s *State) GetRecords(role view.Role) *[]Record {
 	return &s.Members
 }
 
-// ApplyChange returns the state that follows s. It shares the slices that c leaves unchanged.
-func (s *State) ApplyChange(c *Change) (*State, error) {
-	if c.Version != s.Version+1 || c.Epoch < s.Epoch {
-		return nil, fmt.Errorf("change to version %d, epoch %d does not follow version %d, epoch %d",
-			c.Version, c.Epoch, s.Version, s.Epoch)
-	}
-	next := &State{
-		Header: c.Header, Shards: s.Shards,
-		Members:          applyRecords(s.Members, c, view.RoleServer),
-		Workers:          applyRecords(s.Workers, c, view.RoleWorker),
-		Departures:       applyDepartures(s.Departures, c, view.RoleServer),
-		WorkerDepartures: applyDepartures(s.WorkerDepartures, c, view.RoleWorker),
-	}
-	if len(c.Moves) > 0 {
-		next.Shards = slices.Clone(s.Shards)
-	}
-	for _, move := range c.Moves {
-		if int(move[0]) >= len(next.Shards) {
-			return nil, fmt.Errorf("change moves shard %d of %d", move[0], len(next.Shards))
+// ApplyChange returns the state that follows s after changes. It shares the slices that they leave unchanged,
+// and copies each other one once.
+func (s *State) ApplyChange(changes ...*Change) (*State, error) {
+	next := *s
+	for _, c := range changes {
+		if c.Version != next.Version+1 || c.Epoch < next.Epoch {
+			return nil, fmt.Errorf("change to version %d, epoch %d does not follow version %d, epoch %d",
+				c.Version, c.Epoch, next.Version, next.Epoch)
 		}
-		next.Shards[move[0]] = view.Shard{Owner: view.MemberID(move[1]), Epoch: c.Epoch}
+		next.Header = c.Header
+		next.Departures = applyDepartures(next.Departures, c, view.RoleServer)
+		next.WorkerDepartures = applyDepartures(next.WorkerDepartures, c, view.RoleWorker)
+		if len(c.Moves) > 0 {
+			next.Shards = slices.Clone(next.Shards)
+		}
+		for _, move := range c.Moves {
+			if int(move[0]) >= len(next.Shards) {
+				return nil, fmt.Errorf("change moves shard %d of %d", move[0], len(next.Shards))
+			}
+			next.Shards[move[0]] = view.Shard{Owner: view.MemberID(move[1]), Epoch: c.Epoch}
+		}
 	}
-	return next, nil
+	next.Members, next.Workers = applyRecords(s.Members, changes, view.RoleServer), applyRecords(s.Workers, changes, view.RoleWorker)
+	return &next, nil
 }
 
-// applyRecords returns what c makes of records, which are the members with the given role.
-func applyRecords(records []Record, c *Change, role view.Role) []Record {
-	var updated []Record
-	var obsoleteIDs []view.MemberID
-	for _, departed := range c.Departures {
-		if departed.Role == role {
-			obsoleteIDs = append(obsoleteIDs, departed.ID)
+// applyRecords returns what changes make of records, which are the members with the given role.
+func applyRecords(records []Record, changes []*Change, role view.Role) []Record {
+	results := map[view.MemberID]*Record{} // nil for a member that has left
+	for _, c := range changes {
+		for index := range c.Departures {
+			if c.Departures[index].Role == role {
+				results[c.Departures[index].ID] = nil
+			}
+		}
+		for index := range c.Members {
+			if member := &c.Members[index]; member.Role == role {
+				results[member.Predecessor.ID], results[member.ID] = nil, member
+			}
 		}
 	}
-	for _, member := range c.Members {
-		if member.Role == role {
-			updated, obsoleteIDs = append(updated, member), append(obsoleteIDs, member.ID, member.Predecessor.ID)
-		}
-	}
-	if len(obsoleteIDs) == 0 {
+	if len(results) == 0 {
 		return records
 	}
-	slices.Sort(obsoleteIDs)
-	next := make([]Record, 0, len(records)+len(updated))
-	for index := range records {
-		for ; len(updated) > 0 && updated[0].ID <= records[index].ID; updated = updated[1:] {
-			next = append(next, updated[0])
+	next := make([]Record, 0, len(records)+len(results))
+	for _, id := range slices.Sorted(maps.Keys(results)) {
+		index, found := SearchMember(records, id)
+		if next, records = append(next, records[:index]...), records[index:]; found {
+			records = records[1:]
 		}
-		if _, isObsolete := slices.BinarySearch(obsoleteIDs, records[index].ID); !isObsolete {
-			next = append(next, records[index])
+		if results[id] != nil {
+			next = append(next, *results[id])
 		}
 	}
-	return append(next, updated...)
+	return append(next, records...)
 }
 
 // IsSuspended reports whether the cluster has reached step 2.

@@ -17,7 +17,7 @@ import (
 // SetClusterKey has Save encrypt the members' fence credentials, and Load decrypt them. It must precede both.
 // Without it they pass through as they are. Load also tries otherKeys.
 func (s *File) SetClusterKey(clusterKey []byte, otherKeys ...[]byte) {
-	s.credentialCipher, s.otherCiphers = newCredentialCipher(clusterKey), nil
+	s.credentialCipher, s.otherCiphers, s.sealedConfigs = newCredentialCipher(clusterKey), nil, nil
 	for _, key := range otherKeys {
 		s.otherCiphers = append(s.otherCiphers, newCredentialCipher(key))
 	}
