@@ -14,4 +14,7 @@
 The flush also raised the median write of 4 KiB from 121 and 144 µs to 506 and 512 µs, and a creation from 0.7 and 0.8 ms to 1.2 and 2.1 ms, in two runs on a virtual disk.
 On a loaded disk, a model-made review measured 15 times as long for such writes, and 12 times for `cp -a` of symbolic links.
 
+Refusing the clients of 23c630f does not free `fuseblk`: those of da295f6 are still accepted, and also recognize only `fuse.loftlock`. `FUSE_HAS_SYNCFS` would
+keep the type, but Linux 7.3 does not offer it, so it could not be tested and is not negotiated.
+
 **Open.** Use `fsync`. **Test.** `TestKernelLimit/Syncfs`.
