@@ -77,6 +77,8 @@ type setup struct {
 	agentAction           string
 	nodeCount, voterCount int
 	memoryCap             string
+	// workerCount is the number of workers, which are the last nodes.
+	workerCount int
 	// bulkNameCount is the number of names that each node's bulk client owns, or zero for no such client.
 	bulkNameCount int
 	// hasEmbeddedNodes runs the nodes with odd numbers inside a program, which is also their Go client.
@@ -201,6 +203,9 @@ func (c *cluster) writeConfiguration() {
 		content, err := os.ReadFile(path)
 		c.requireNoError(err)
 		text := fmt.Sprintf("listen = %q\n%s\n[address_overrides]\n", formatAddress(number), content)
+		if number > c.nodeCount-c.workerCount {
+			text = "role = \"worker\"\n" + text
+		}
 		for target := 1; target <= c.nodeCount; target++ {
 			if target != number {
 				proxyAddress, err := c.network.startProxy(number, target, formatAddress(target))

@@ -1,6 +1,6 @@
 // Package independent is a black-box test of the promises in docs/guarantees.md. A language model wrote it from the
-// promises and the user documentation, and its checks without reading the implementation or its other tests. Only the
-// workload of the restarts also draws on the reports of earlier bugs.
+// promises and the user documentation, and its checks without reading the implementation or its other tests. The
+// workload of the restarts also draws on the reports of earlier bugs, and the faults of workers on the implementation.
 //
 // It uses only the loftlock executable, the Go and Python clients and package embedded, and has its own supervisor,
 // proxies, fence agent, recorder and checker. Each check has a test that gives it a correct record and a violating
@@ -91,6 +91,15 @@
 //   - Kills, pauses and partitions at once, during recovery: overlapping-faults
 //   - Memory: memory-pressure, kill-under-pressure
 //
+// # Workers
+//
+// The scenario workers has three servers and three workers, with the same clients and checks. Its short form has
+// isolate-workers and worker-churn, and its long form all faults above and these:
+//
+//   - All workers at once: isolate-workers, isolate-workers-and-server, power-off-workers, stall-workers,
+//     failing-worker-fences
+//   - One worker after another is powered off, and replaced by a daemon with an empty disk: worker-churn
+//
 // # Restarts that keep the locks
 //
 // The faults above accept that a daemon's exit ends its clients' locks. The scenario restarts does not. Each direction of
@@ -120,7 +129,7 @@
 //
 // # The long form and the soak
 //
-// The long form adds nine scenarios, and runs one for every two cores at a time. Select one as in -long -run
+// The long form adds eleven scenarios, and runs one for every two cores at a time. Select one as in -long -run
 // Promises/large. The faults of each are in parentheses.
 //
 //   - large: A cap of 40 MiB, and 100,000 held names that are a group each. After each fault, every other node tries
@@ -140,6 +149,8 @@
 //   - slow-network: Each direction of each link has its own mean delay of up to 10 ms, with exponential jitter (19 of
 //     the faults above. In the other scenarios, slow-links is such a delay of up to 60 ms)
 //   - restarts-without-delay: Lease fencing, and no delay (All restarts that keep the locks)
+//   - workers-lease: workers under lease fencing (The faults of workers)
+//   - worker-restarts: restarts, with three servers and three workers (All restarts that keep the locks)
 //
 // The soak repeats checked rounds of eight faults, while clients also lock names that are never used again. Four
 // daemons run throughout, and it prints their resident memory every 30 s. It fails if the median of the last quarter
@@ -152,7 +163,7 @@
 // has at most 70 nodes, all with the same cap, and a steady load of a few thousand recorded requests a second at
 // most. It does not test:
 //
-//   - connections that are dialed on demand, which needs over 256 members;
+//   - connections between servers that are dialed on demand, which needs over 256 of them;
 //   - the local fence agent against an embedded node, or such a node's resident memory;
 //   - deadlock cycles of more than four owners, or through conversions and owners at once;
 //   - notifications, owners or canceled conversions from Python;

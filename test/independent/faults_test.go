@@ -69,8 +69,8 @@ var faults = []fault{
 	{"pause-near-timeout", false, func(c *cluster, t targets) {
 		pauseDaemon(t.first, c.failureTimeout*3/4+drawDuration(c.random, c.failureTimeout/2))
 	}},
-	{"isolate", false, func(c *cluster, t targets) { c.isolateNode(t.first) }},
-	{"isolate-coordinator", false, func(c *cluster, t targets) { c.isolateNode(t.coordinator) }},
+	{"isolate", false, func(c *cluster, t targets) { c.isolateNodes(t.first) }},
+	{"isolate-coordinator", false, func(c *cluster, t targets) { c.isolateNodes(t.coordinator) }},
 	{"partition-two", false, func(c *cluster, t targets) {
 		minority := []int{t.first.number, t.second.number}
 		c.holdPartition(2*c.failureTimeout, func(sender, receiver int) bool {
@@ -169,24 +169,29 @@ func (c *cluster) chooseTargets(status clusterStatus) targets {
 }
 
 // failNode calls fail, and returns once the survivors have taken over m's resident lock.
-func (c *cluster) failNode(m *machine, fail func()) {
-	survivors := c.listSurvivingClients(m)
+func (c *cluster) failNode(m *machine, fail func()) { c.failNodes([]*machine{m}, fail) }
+
+// failNodes is failNode for machines that fail together.
+func (c *cluster) failNodes(machines []*machine, fail func()) {
+	survivors := c.listSurvivingClients(machines...)
 	startTime := readClock()
 	fail()
-	isAnswered := c.waitWhileAllRunning(survivors, func() bool { return waitForAnswers(survivors, m.number) })
-	if !c.areAllRunning(survivors) {
-		// The promise covers a single failure. An overloaded machine can cause a second one.
-		c.t.Logf("a second node failed after node %d; resumption is not checked", m.number)
-		for _, client := range survivors {
-			client.kill()
+	for _, m := range machines {
+		isAnswered := c.waitWhileAllRunning(survivors, func() bool { return waitForAnswers(survivors, m.number) })
+		if !c.areAllRunning(survivors) {
+			// The promise covers the injected failure. An overloaded machine can cause a second one.
+			c.t.Logf("a second node failed after node %d; resumption is not checked", m.number)
+			for _, client := range survivors {
+				client.kill()
+			}
+			return
 		}
-		return
+		c.recordEvent(event{Type: eventResumption, Start: startTime, Node: m.number})
+		if !isAnswered {
+			c.failWithDumps()
+		}
 	}
-	c.recordEvent(event{Type: eventResumption, Start: startTime, Node: m.number})
-	if !isAnswered {
-		c.failWithDumps()
-	}
-	time.Sleep(200 * time.Millisecond) // The probes take the node's other resident locks.
+	time.Sleep(200 * time.Millisecond) // The probes take the nodes' other resident locks.
 }
 
 // overlapFaults starts and ends 40 faults without waiting for the recovery from any.
@@ -238,9 +243,11 @@ func pauseDaemon(m *machine, duration time.Duration) {
 	daemon.sendSignal(syscall.SIGCONT)
 }
 
-func (c *cluster) isolateNode(m *machine) {
-	c.failNode(m, func() {
-		c.network.setPartition(func(sender, receiver int) bool { return sender == m.number || receiver == m.number })
+// isolateNodes cuts machines off from the other nodes until those have taken over their locks.
+func (c *cluster) isolateNodes(machines ...*machine) {
+	isIsolated := func(number int) bool { return slices.Contains(machines, c.machines[number-1]) }
+	c.failNodes(machines, func() {
+		c.network.setPartition(func(sender, receiver int) bool { return isIsolated(sender) != isIsolated(receiver) })
 	})
 	c.network.setPartition(nil)
 }

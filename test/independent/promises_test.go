@@ -31,6 +31,8 @@ var (
 	agentSetup = setup{fenceMethod: "agent", agentAction: actionPowerOff, nodeCount: baseNodeCount, voterCount: 3, memoryCap: "2MiB"}
 	leaseSetup = setup{fenceMethod: "lease", nodeCount: baseNodeCount, voterCount: 3, memoryCap: "2MiB"}
 
+	workerSetup = changeSetup(agentSetup, func(s *setup) { s.nodeCount, s.workerCount = 6, 3 })
+
 	restartSetup = changeSetup(agentSetup, func(s *setup) {
 		s.hasRestarts, s.memoryCap, s.minimumLinkDelay, s.linkDelay = true, "32MiB", time.Millisecond, 10*time.Millisecond
 	})
@@ -72,11 +74,14 @@ var scenarios = []struct {
 	{"restarts", restartSetup, selectFaults("restart-sigterm,late-replay-sigkill,overlapping-restarts-sigterm,restart-beside-stall-sigkill," +
 		"restart-beside-drain-sigterm,restart-beside-outage-sigkill"), restartFaults},
 	{"restarts-without-delay", changeSetup(leaseSetup, func(s *setup) { s.hasRestarts, s.memoryCap = true, "32MiB" }), nil, restartFaults},
+	{"workers", workerSetup, selectFaults("isolate-workers,worker-churn"), slices.Concat(workerFaults, faults)},
+	{"workers-lease", changeSetup(workerSetup, func(s *setup) { s.fenceMethod, s.agentAction = "lease", "" }), nil, workerFaults},
+	{"worker-restarts", changeSetup(restartSetup, func(s *setup) { s.nodeCount, s.workerCount = 6, 3 }), nil, restartFaults},
 }
 
 // selectFaults returns the faults with the comma-separated names, in that order.
 func selectFaults(names string) (selected []fault) {
-	allFaults := slices.Concat(faults, largeFaults, onlyVoterFaults, fiveVoterFaults, embeddedFaults, restartFaults)
+	allFaults := slices.Concat(faults, largeFaults, onlyVoterFaults, fiveVoterFaults, embeddedFaults, restartFaults, workerFaults)
 	for name := range strings.SplitSeq(names, ",") {
 		index := slices.IndexFunc(allFaults, func(f fault) bool { return f.name == name })
 		if index < 0 {
