@@ -19,8 +19,13 @@ import (
 // If its retransmissions of the SYN-ACK were sent, the peer or the network drops them. If its own rule does, the kernel
 // ends the connection instead, after 1 s. So a connection without a retransmission counts only until one has any.
 
-// halfOpenScanInterval separates two reads of the kernel's socket table, each of which visits every socket.
-const halfOpenScanInterval = 500 * time.Millisecond
+const (
+	// halfOpenScanInterval separates two reads of the kernel's socket table, each of which visits every socket.
+	halfOpenScanInterval = 500 * time.Millisecond
+	// With more sockets than maxScannedSocketCount, a read takes most of that interval, and the machine gives no
+	// evidence. One daemon has at most three for each of 4,096 members.
+	maxScannedSocketCount = 16 << 10
+)
 
 // halfOpenConnection describes a connection to the listener whose handshake is incomplete.
 type halfOpenConnection struct{ isUnsent, isUnanswered bool }
@@ -98,6 +103,9 @@ func (t *Transport) listHalfOpenConnections() map[netip.Addr]halfOpenConnection 
 		synReceivedState, noRetransmission                       = "03", "00000000"
 	)
 	connections := map[netip.Addr]halfOpenConnection{}
+	if countTCPSockets() > maxScannedSocketCount {
+		return connections
+	}
 	local, _ := t.Addr().(*net.TCPAddr)
 	portSuffix := fmt.Sprintf(":%04X", local.Port)
 	for _, path := range []string{"/proc/self/net/tcp", "/proc/self/net/tcp6"} {
@@ -119,6 +127,20 @@ func (t *Transport) listHalfOpenConnections() map[netip.Addr]halfOpenConnection 
 		_ = table.Close()
 	}
 	return connections
+}
+
+// countTCPSockets returns the number of the network namespace's TCP sockets, or zero if it is unknown.
+func countTCPSockets() (total int) {
+	for _, path := range []string{"/proc/self/net/sockstat", "/proc/self/net/sockstat6"} {
+		content, _ := os.ReadFile(path)
+		for line := range strings.Lines(string(content)) {
+			var count int
+			if _, err := fmt.Sscanf(strings.Replace(line, "TCP6:", "TCP:", 1), "TCP: inuse %d", &count); err == nil {
+				total += count
+			}
+		}
+	}
+	return total
 }
 
 // parseSocketTableIP returns the IP address in field, which has hexadecimal words in the machine's byte order and a port.
