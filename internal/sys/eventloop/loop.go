@@ -165,7 +165,7 @@ func (l *Loop) Wait(deadline time.Duration) (now time.Duration) {
 	workTime := startTime - l.now
 	l.now = boottime.Now()
 	l.load.recordIteration(workTime, l.now-startTime)
-	l.collector.recordEvents(l.now, l.eventCount)
+	l.collector.tune(l.now)
 	return l.now
 }
 
@@ -199,7 +199,7 @@ func (l *Loop) Dispatch() {
 	hasEvents := l.eventCount > 0
 	if l.dispatchEvents(); hasEvents && l.load.isLoaded() && boottime.Now()-l.now < maxBatchTime {
 		l.pollEvents()
-		l.collector.recordEvents(l.now, l.eventCount)
+		l.collector.tune(l.now)
 		l.dispatchEvents()
 	}
 }

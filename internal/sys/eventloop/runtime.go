@@ -19,7 +19,7 @@ const (
 )
 
 // DedicateProcess sets up the Go runtime of a process whose main work is one
-// Loop. While that is busy, the heap may hold heapSlackBytes of garbage. GOGC in
+// Loop. While it is busy, the heap may hold heapSlackBytes of garbage. GOGC in
 // the environment takes precedence.
 func DedicateProcess(heapSlackBytes int64) {
 	runtime.GOMAXPROCS(processorCount)
