@@ -26,6 +26,18 @@ type memoryRecord struct {
 	PeerCaps             []int64
 	PeerRacks, PeerSites []string `json:",omitempty"`
 	WorkerCapacity       int      `json:",omitempty"`
+	// epoch is that of the view with the peers.
+	epoch uint32
+}
+
+func (r *memoryRecord) setPeers(current *view.View, ownNode uint32) {
+	r.epoch, r.PeerCaps, r.PeerRacks, r.PeerSites = current.Epoch, nil, nil, nil
+	for index := range current.Members {
+		if member := &current.Members[index]; member.Node != ownNode && member.Successor == 0 {
+			r.PeerCaps = append(r.PeerCaps, member.CapBytes)
+			r.PeerRacks, r.PeerSites = append(r.PeerRacks, member.Rack), append(r.PeerSites, member.Site)
+		}
+	}
 }
 
 func (r *memoryRecord) listPeers() []view.Member {
@@ -43,20 +55,19 @@ func (d *Daemon) recordMemoryUsage(isFinal bool) {
 	if !d.isRestartable || d.replay.isPending() {
 		return
 	}
-	next := memoryRecord{Incarnation: d.incarnation, CapBytes: d.capBytes.Load(), RequesterBytes: d.engine.GetStatistics().RequesterBytes}
-	for index := range d.view.Members {
-		if member := &d.view.Members[index]; member.Node != d.getNode() && member.Successor == 0 {
-			next.PeerCaps = append(next.PeerCaps, member.CapBytes)
-			next.PeerRacks, next.PeerSites = append(next.PeerRacks, member.Rack), append(next.PeerSites, member.Site)
-		}
-	}
-	last := &d.memoryRecord
+	last, next := &d.memoryRecord, d.memoryRecord
+	next.Incarnation, next.CapBytes, next.RequesterBytes = d.incarnation, d.capBytes.Load(), d.engine.GetStatistics().RequesterBytes
 	next.WorkerCapacity = placement.ComputeWorkerCapacity(d.view.Workers.Len(), last.WorkerCapacity)
+	hasOtherPeers := false
+	if last.epoch != d.view.Epoch {
+		next.setPeers(d.view, d.getNode())
+		last.epoch, hasOtherPeers = next.epoch, !slices.Equal(next.listPeers(), last.listPeers())
+	}
 	changeBytes := max(next.RequesterBytes-last.RequesterBytes, last.RequesterBytes-next.RequesterBytes)
-	if isFinal || next.CapBytes != last.CapBytes || !slices.Equal(next.PeerCaps, last.PeerCaps) ||
-		next.WorkerCapacity != last.WorkerCapacity || !slices.Equal(next.PeerRacks, last.PeerRacks) || changeBytes > last.RequesterBytes/memoryChangeDivisor {
+	if isFinal || hasOtherPeers || next.CapBytes != last.CapBytes || next.WorkerCapacity != last.WorkerCapacity ||
+		changeBytes > last.RequesterBytes/memoryChangeDivisor {
 		*last = next
-		content, _ := json.Marshal(next) // Integers cannot fail.
+		content, _ := json.Marshal(next) // Integers and strings cannot fail.
 		d.publishFile(&d.memoryFile, memoryRecordSuffix, content)
 	}
 }
