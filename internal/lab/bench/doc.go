@@ -107,7 +107,8 @@
 //
 //   - conflict: It conflicts with a lock that the silent node held or had requested
 //   - queued: Its master is not silent, and it conflicts with an earlier request of these two causes
-//   - unknown: Its node reported nothing, as a daemon of release a0055ae does
+//   - unknown: Its node reported nothing, as a daemon of release a0055ae does, or is not the first of its
+//     load process
 //   - master: Its node had the silent node as the group's master, which may have been outdated
 //   - directory: The silent node had the directory shard, which a lookup or a migration needs
 //   - lookup: A live directory had not answered, mostly because it had forwarded the lookup to the silent master

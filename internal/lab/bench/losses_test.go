@@ -2,7 +2,6 @@ package bench
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,7 +53,7 @@ func TestChurnSparesTheServersAndTheFirstNodeOfEachHost(t *testing.T) {
 			t.Errorf("loss %d has the offset %v, expected one every %v", index, planned.offset, churnInterval)
 		}
 	}
-	if slices.Sort(nodes); formatNodeRanges(nodes) != "4-6,8-9" {
+	if len(nodes) != 5 || formatNodeRanges(nodes) != "4-6,8-9" {
 		t.Errorf("the lost nodes are %v, expected 4-6,8-9", nodes)
 	}
 }

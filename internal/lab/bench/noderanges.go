@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -11,16 +12,17 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 )
 
-// formatNodeRanges formats ascending node numbers as in "1,4-6".
-func formatNodeRanges(nodes []int) string {
+// formatNodeRanges formats a set of node numbers as in "1,4-6".
+func formatNodeRanges[Node int | uint32](nodes []Node) string {
+	nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
 	var ranges []string
 	for first := 0; first < len(nodes); {
 		last := first
 		for last+1 < len(nodes) && nodes[last+1] == nodes[last]+1 {
 			last++
 		}
-		if ranges = append(ranges, strconv.Itoa(nodes[first])); last > first {
-			ranges[len(ranges)-1] += "-" + strconv.Itoa(nodes[last])
+		if ranges = append(ranges, fmt.Sprint(nodes[first])); last > first {
+			ranges[len(ranges)-1] += fmt.Sprint("-", nodes[last])
 		}
 		first = last + 1
 	}

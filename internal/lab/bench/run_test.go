@@ -233,3 +233,19 @@ func TestRunRejectsBadOptions(t *testing.T) {
 		}
 	}
 }
+
+func TestLostWorkersShareALoadProcessAndAreFenced(t *testing.T) {
+	options := makeOptions(workload.FleetLoss, 7)
+	options.WorkerCount, options.LostFraction, options.NodesPerProcess = 4, 0.5, 3
+	result := runChecked(t, options)
+	for name, expected := range map[string]int{phaseJoin: 7, phasePreload: 7, phaseFence: 2, phaseRecovery: 5} {
+		if count := result.Phases[name].NodeCount; count != expected {
+			t.Errorf("phase %s has %d nodes, expected %d", name, count, expected)
+		}
+	}
+	requirePositive(t, map[string]float64{
+		"server_during_failure": float64(result.Latency["server_during_failure"].Count),
+		"worker_during_failure": float64(result.Latency["worker_during_failure"].Count),
+		"workers":               float64(result.Roles["worker"].NodeCount),
+	})
+}

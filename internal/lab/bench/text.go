@@ -99,10 +99,11 @@ func (r *Result) WriteText(output io.Writer) error {
 			"(-1 is never)", r.Join.ShardSeconds, r.Join.MasterySeconds)
 	}
 	if r.UnplannedFailureCount > 0 {
-		writeLine("FAILURES", "nodes %v lost their locks without a fault", r.UnplannedFailureNodes)
+		writeLine("FAILURES", "nodes %s lost their locks without a fault", formatNodeRanges(r.UnplannedFailureNodes))
 	}
 	if r.UnplannedSuspensionCount > 0 {
-		writeLine("SUSPENSIONS", "nodes %v were suspended without a fault", r.UnplannedSuspensionNodes)
+		writeLine("SUSPENSIONS", "nodes %s were suspended without a fault, %d times in all",
+			formatNodeRanges(r.UnplannedSuspensionNodes), r.UnplannedSuspensionCount)
 	}
 	if overload := r.Overload; overload != nil {
 		writeLine("Overload", "one scan: %d refusals on its node, %d elsewhere; filled to %.0f%%; up to %d groups "+

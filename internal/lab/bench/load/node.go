@@ -24,6 +24,7 @@ const (
 
 // nodeLoad is the connection to one node, with its part of the workload and its files.
 type nodeLoad struct {
+	process    *process
 	options    Options
 	index      int
 	clock      history.Clock
@@ -44,9 +45,6 @@ type nodeLoad struct {
 	// ctx ends with the connection, and observers holds the goroutines that use it.
 	ctx       context.Context
 	observers sync.WaitGroup
-
-	// onPreloaded is called at the end of the Preload phase.
-	onPreloaded func()
 
 	measuredMessages messageMix
 	echo             *echoProcess
@@ -70,8 +68,7 @@ func startNodeLoad(ctx context.Context, options Options, assignment Assignment, 
 	if n.index < 0 || n.index >= options.NodeCount {
 		err = fmt.Errorf("the index is %d: expected 0 to %d", n.index, options.NodeCount-1)
 	} else {
-		// Otherwise the events of a fleet's loss would grow with the square of its size.
-		err = n.startRecording(assignment == options.Nodes[0] || !options.IsWorker(n.index))
+		err = n.startRecording(assignment == options.Nodes[0])
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.close())
@@ -79,7 +76,8 @@ func startNodeLoad(ctx context.Context, options Options, assignment Assignment, 
 	return n, nil
 }
 
-func (n *nodeLoad) startRecording(recordsFences bool) (err error) {
+// startRecording creates the files. isFirst is set for the first node of the process.
+func (n *nodeLoad) startRecording(isFirst bool) (err error) {
 	n.population = workload.NewPopulation(n.options.Spec, n.index)
 	n.pathPrefix = filepath.Join(n.options.Directory, fmt.Sprintf("node-%d.%d", n.client.Node(), os.Getpid()))
 	if n.options.ClockServer != "" {
@@ -103,8 +101,11 @@ func (n *nodeLoad) startRecording(recordsFences bool) (err error) {
 	if n.driver, err = startDriver(n.clock, n.client, n.recorder, generator, n.options.AllowsDelegation); err != nil {
 		return err
 	}
-	n.observers.Go(func() { n.recordLocations(n.ctx) })
-	if recordsFences {
+	if isFirst { // The queries of all nodes would add to the overload of a large cluster that delays their requests.
+		n.observers.Go(func() { n.recordLocations(n.ctx) })
+	}
+	// Otherwise the events of a fleet's loss would grow with the square of its size.
+	if isFirst || !n.options.IsWorker(n.index) {
 		changes, err := n.client.WatchMembership(n.ctx)
 		if err != nil {
 			return err
@@ -192,8 +193,7 @@ func readCPUTime(pid int) time.Duration {
 func (n *nodeLoad) runPhase(command Command) (err error) {
 	switch command.Phase {
 	case Preload:
-		err = n.preloadLocks(n.ctx)
-		n.onPreloaded()
+		err = n.process.preloadNode(n)
 	case Place:
 		err = n.placeGroups(n.ctx)
 	case Traffic:

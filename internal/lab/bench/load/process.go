@@ -30,6 +30,9 @@ const (
 type process struct {
 	nodes          []*nodeLoad
 	preloadedCount atomic.Int64
+	// preloadMutex makes the nodes take their held locks in turn if one machine has the whole cluster. A thousand
+	// closed loops at once would leave each daemon, and so the coordinator, a thousandth of the machine.
+	preloadMutex sync.Mutex
 }
 
 // startProcess connects to the daemons. The caller must call runNodes.
@@ -87,23 +90,28 @@ func (p *process) runNodes(run func(*nodeLoad) error) error {
 	errs := make([]error, len(p.nodes))
 	var group sync.WaitGroup
 	for position, n := range p.nodes {
-		n.onPreloaded = p.countPreloadedNode
+		n.process = p
 		group.Go(func() { errs[position] = errors.Join(run(n), n.close()) })
 	}
 	group.Wait()
 	return errors.Join(errs...)
 }
 
-// countPreloadedNode collects garbage after the last node's preload, and rarely afterwards,
+// preloadNode takes the held locks of n. It collects garbage after the last node's preload, and rarely afterwards,
 // because marking a million held locks would count as lock latency.
-func (p *process) countPreloadedNode() {
-	if p.preloadedCount.Add(1) < int64(len(p.nodes)) {
-		return
+func (p *process) preloadNode(n *nodeLoad) error {
+	if n.options.Schedule == nil {
+		p.preloadMutex.Lock()
+		defer p.preloadMutex.Unlock()
+	}
+	if err := n.preloadLocks(n.ctx); err != nil || p.preloadedCount.Add(1) < int64(len(p.nodes)) {
+		return err
 	}
 	runtime.GC()
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
 	debug.SetGCPercent(100 + int(100*garbageBytes/max(statistics.HeapAlloc, minHeapBytes)))
+	return nil
 }
 
 // Serve runs a load process for the parent that started the daemons. It reads Options from input as JSON. Without a
