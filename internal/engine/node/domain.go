@@ -9,7 +9,7 @@ import (
 func (n *Node) setDomain() {
 	self := n.View.FindMember(n.Self)
 	n.HasRack = self.Rack != "" && slices.ContainsFunc(n.View.Members, func(server view.Member) bool { return !server.SharesRack(self) })
-	n.isRemote = self.Site != "" && view.HasPrimaryServer(n.View.Members)
+	n.IsRemote = self.Site != "" && view.HasPrimaryServer(n.View.Members)
 }
 
 // IsInOwnRack reports whether HasRack is set and a member is in that rack, so that it may fail together with the node.

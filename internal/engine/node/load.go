@@ -79,7 +79,7 @@ func (n *Node) UpdateShardAcceptance() {
 
 // GetFairShare returns the node's mastered bytes in a balanced cluster.
 func (n *Node) GetFairShare() int64 {
-	if n.isRemote {
+	if n.IsRemote {
 		return n.Loads.GetRemoteShare(n.CapBytes)
 	}
 	return n.Loads.GetFairShare(n.CapBytes)
@@ -92,7 +92,7 @@ func (n *Node) Describe() placement.Node {
 		CapBytes:      n.CapBytes,
 		Watermarks:    n.Memory.Watermarks,
 		IsDraining:    n.IsDraining,
-		IsRemote:      n.isRemote,
+		IsRemote:      n.IsRemote,
 		FairShare:     n.GetFairShare(),
 		MeanRate:      n.Loads.GetMeanRate(),
 		MeanUsedBytes: n.GetMeanUsedBytes(),

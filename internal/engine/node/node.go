@@ -68,8 +68,8 @@ type Node struct {
 	WorkerChanges network.Changes
 	// HasRack is set if the node is in a named rack, and a server is outside it.
 	HasRack bool
-	// isRemote is set if the node is outside the primary site, and that has a server.
-	isRemote bool
+	// IsRemote is set if the node is outside the primary site, and that has a server.
+	IsRemote bool
 	Random   *rand.Rand
 
 	Now, StartedAt time.Duration

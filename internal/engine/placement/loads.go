@@ -275,6 +275,12 @@ func (l *Loads) EachCandidate(
 // DrawMember returns a random member.
 func (l *Loads) DrawMember() view.MemberID { return l.nodes[l.random.IntN(len(l.nodes))].member.ID }
 
+// IsRemote reports whether id is a server outside the primary site, and that site has one.
+func (l *Loads) IsRemote(id view.MemberID) bool {
+	node := l.find(id)
+	return node != nil && node.isRemote
+}
+
 // HasActiveMember reports whether some member is not draining.
 func (l *Loads) HasActiveMember() bool {
 	return slices.ContainsFunc(l.nodes, func(node nodeLoad) bool { return !node.member.Draining })

@@ -80,6 +80,12 @@ func (u *Usage) IsSaturated() bool { return u.CountVisits() == maxVisitCount }
 // HasSingleUser reports whether the current run is as long as a move costs.
 func (u *Usage) HasSingleUser() bool { return u.CountVisits() >= moveVisitCount }
 
+// HasLongRun reports whether the current run is too long to be the chance result of a group's many users.
+func (u *Usage) HasLongRun() bool { return u.CountVisits() >= longRunLength }
+
+// HasManyUsers reports whether so many nodes use the group that affinity would not move it.
+func (u *Usage) HasManyUsers() bool { return bits.OnesCount8(u.userBits) >= manyUserBitCount }
+
 // IsUsedLocally reports whether affinity would bring the group, last used idleTime ago, to its master self.
 func (u *Usage) IsUsedLocally(self view.MemberID, idleTime time.Duration) bool {
 	return u.GetUser() == self && idleTime <= historyTimeout && (u.visits&isSampled != 0 || u.HasSingleUser())
@@ -147,7 +153,7 @@ func (u *Usage) startRun(user view.MemberID, isRemote bool, idleTime time.Durati
 // what a move of cellCount cells costs beyond the moveVisitCount of the Forecast.
 func (u *Usage) CoversCost(cellCount uint32) bool {
 	setBitCount := bits.OnesCount8(u.userBits)
-	if setBitCount >= manyUserBitCount || u.debt&wasRejected != 0 {
+	if u.HasManyUsers() || u.WasRejected() {
 		return false
 	}
 	// A stale location costs almost two visits, and each further bit stands for more users.
@@ -163,6 +169,9 @@ func (u *Usage) RecordRejection() {
 	u.addDebt()
 	u.debt |= wasRejected
 }
+
+// WasRejected reports whether an offer of the group has been rejected in this period.
+func (u *Usage) WasRejected() bool { return u.debt&wasRejected != 0 }
 
 // CountRecentMoves returns the debt in moves, rounded up.
 func (u *Usage) CountRecentMoves() int {

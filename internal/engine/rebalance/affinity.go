@@ -61,11 +61,27 @@ func (r *Rebalancer) RecordAccess(cell arena.Cell, groupCopy *master.Copy, user 
 	*last = next
 	usage.Age(r.Now)
 	usage.RecordVisit(r.forecast, user, isRemote, r.GetElapsed(groupCopy.UsedAt))
-	if isRemote && r.Placement.RepaysMove(usage, groupCopy.CellCount) && !r.Network.IsWorker(user) && r.isRemastering() &&
-		r.master.CountDelegates(cell) <= maxDelegateCount && r.canMigrate(cell, groupCopy) && r.hasAffinityBudget() {
-		r.affinityBudget.Spend(1)
-		r.offerGroup(cell, user, placement.TriggerAffinity, int64(usage.GetRunState()))
+	if !isRemote {
+		return
 	}
+	trigger := r.chooseAffinityTrigger(groupCopy, user)
+	if trigger != placement.TriggerNone && !r.Network.IsWorker(user) && r.isRemastering() && r.canMigrate(cell, groupCopy) &&
+		(trigger == placement.TriggerLoad || r.master.CountDelegates(cell) <= maxDelegateCount) && r.hasAffinityBudget() {
+		r.affinityBudget.Spend(1)
+		r.offerGroup(cell, user, trigger, int64(usage.GetRunState()))
+	}
+}
+
+// chooseAffinityTrigger returns the reason to move a group to another node that has just visited it, if any. A group leaves
+// the primary site only for a long run, and returns once it has many users, since all of them then depend on the link.
+func (r *Rebalancer) chooseAffinityTrigger(groupCopy *master.Copy, user view.MemberID) placement.Trigger {
+	switch usage := &groupCopy.Usage; {
+	case r.Placement.RepaysMove(usage, groupCopy.CellCount) && (usage.HasLongRun() || !r.Loads.IsRemote(user)):
+		return placement.TriggerAffinity
+	case r.IsRemote && usage.HasManyUsers() && !usage.WasRejected() && !r.Loads.IsRemote(user):
+		return placement.TriggerLoad
+	}
+	return placement.TriggerNone
 }
 
 // hasAffinityBudget keeps the whole cluster to maxRate moves a second, since a few thousand starve the lock traffic.
