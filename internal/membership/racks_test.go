@@ -70,3 +70,29 @@ func TestReserveOfLostRackIsRestoredByJoinsOrOnceTheLocksFit(t *testing.T) {
 	survivor.report.UsedBytes = capBytes
 	requireLostCount(0, 5*time.Second)
 }
+
+// The certificates of a rack's shards hold for one epoch, so a second view would leave its shards without one.
+func TestRackOfCoordinatorIsDemotedInOneView(t *testing.T) {
+	for seed := range uint64(16) {
+		s, _ := startRacks(t, seed, "")
+		s.keepActive(s.hosts...)
+		s.runFor(time.Second + s.drawDuration(time.Second))
+		coordinator, epoch, startTime := s.findCoordinator(), s.checks.latest.Epoch, s.now
+		isCrash := seed%2 == 1
+		if seed%4 >= 2 {
+			coordinator = s.getLastHost()
+		}
+		for _, host := range s.hosts {
+			if s.failingAgents[host.node] = true; host.rack == coordinator.rack && isCrash {
+				s.killProcess(host)
+			} else if host.rack == coordinator.rack {
+				s.powerOff(host)
+			}
+		}
+		s.schedule(300*time.Millisecond, func() { s.suspectHost(coordinator, s.hosts...) })
+		s.waitUntil(3500*time.Millisecond, "a demotion", func() bool { return s.checks.latest.Epoch > epoch })
+		if s.checks.demotionCount != testRackSize {
+			t.Errorf("seed %d: the view after %v demotes %d servers, expected %d", seed, s.now-startTime, s.checks.demotionCount, testRackSize)
+		}
+	}
+}
