@@ -240,14 +240,14 @@ func (c *coordinator) handleMessage(message *Message) {
 
 func (c *coordinator) handleRenewal(message *Message) {
 	r, current := message.Renewal, c.getState()
-	if cause := c.findCommittedDeath(message); cause != "" { // Its state may be from a lost part of the history.
+	member := current.FindMember(r.ID)
+	if cause := c.findCommittedDeath(message, member); cause != "" { // Its state may be from a lost part of the history.
 		c.reply(message, &Message{Update: &update{Term: c.term, DeathCause: cause}})
 		return
 	}
 	if r.Version > current.Version {
 		return // A later term has begun.
 	}
-	member := current.FindMember(r.ID)
 	if member == nil || member.Node != message.From.Node || member.Incarnation != message.Incarnation {
 		c.reply(message, &Message{Update: c.newUpdate(r.Version)})
 		return
@@ -286,11 +286,12 @@ func (c *coordinator) handleRenewal(message *Message) {
 }
 
 // findCommittedDeath returns the cause of the death of the worker that has sent the renewal in message, or "".
-func (c *coordinator) findCommittedDeath(message *Message) string {
+// member has the ID in that renewal, and may be nil.
+func (c *coordinator) findCommittedDeath(message *Message, member *replicated.Record) string {
 	if message.Role != view.RoleWorker {
 		return ""
 	}
-	if member := c.getState().FindMember(message.Renewal.ID); member != nil && member.Incarnation == message.Incarnation {
+	if member != nil && member.Incarnation == message.Incarnation {
 		return member.Cause
 	}
 	if departed := c.getState().FindDeparture(message.From.Node, message.Incarnation); departed != nil {

@@ -32,8 +32,9 @@
 //
 // # Formats
 //
-// A frame on a connection is a little-endian 32-bit length, at most 64 MiB, and a JSON object. In a large cluster a
-// zero byte and the DEFLATE-compressed JSON of an update's state or changes may follow it. The dialer's first frame
+// A frame on a connection is a little-endian 32-bit length, at most 64 MiB, and a JSON object, or for a renewal or
+// a grant a CBOR map with the same keys. In a large cluster the DEFLATE-compressed JSON of an update's state or changes
+// may follow that map. The dialer's first frame
 // has its advertised address instead. The TLS handshake selects the protocol version, as for all peer connections.
 // Unknown fields are ignored. Log entries and updates hold the results of a change, so different releases cannot
 // apply one differently. A view has at most 4,096 members.

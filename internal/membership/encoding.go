@@ -3,15 +3,14 @@ package membership
 import (
 	"bytes"
 	"compress/flate"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
 )
-
-// deltaSeparator ends a frame's JSON object if a compressed delta follows. JSON text cannot contain it.
-const deltaSeparator = 0
 
 // maxDeltaLength bounds a delta after decompression.
 const maxDeltaLength = 64 << 20
@@ -45,31 +44,52 @@ func (d *sharedDelta) getCompressed() []byte {
 	return d.compressed
 }
 
+// isCompact reports whether m is encoded as CBOR. That holds for renewals and their answers, which are nearly all that a
+// coordinator handles, and which take about a third of the time that way.
+func (m *Message) isCompact() bool {
+	return m.Renewal != nil || m.Update != nil && m.Update.State == nil && len(m.Update.Changes) == 0
+}
+
 // AppendTo appends the encoding of m to buffer.
 func (m *Message) AppendTo(buffer []byte) []byte {
-	u := m.Update
-	if u == nil || u.shared == nil {
-		return codec.AppendJSON(buffer, m)
+	switch u := m.Update; {
+	case u != nil && u.shared != nil:
+		envelope := *m
+		envelope.Update = &update{Term: u.Term, Grant: u.Grant}
+		return append(codec.AppendCBOR(buffer, &envelope), u.shared.getCompressed()...)
+	case m.isCompact():
+		return codec.AppendCBOR(buffer, m)
 	}
-	envelope := *m
-	envelope.Update = &update{Term: u.Term, Grant: u.Grant}
-	return append(append(codec.AppendJSON(buffer, &envelope), deltaSeparator), u.shared.getCompressed()...)
+	return codec.AppendJSON(buffer, m)
 }
 
 // DecodeMessage returns the message that AppendTo wrote to data.
 func DecodeMessage(data []byte) (*Message, error) {
-	text, compressed, hasDelta := bytes.Cut(data, []byte{deltaSeparator})
-	message, err := codec.DecodeJSON[Message](text)
+	message, compressed, err := decodeEnvelope(data)
 	if err == nil {
 		err = message.checkLength(len(data))
 	}
-	if err == nil && hasDelta && message.Update != nil {
+	if err == nil && len(compressed) > 0 && message.Update != nil {
 		err = message.Update.addDelta(compressed)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("malformed membership message: %w", err)
 	}
 	return message, nil
+}
+
+// decodeEnvelope also returns the compressed delta, which can follow only CBOR.
+func decodeEnvelope(data []byte) (message *Message, compressed []byte, err error) {
+	if !codec.IsCBORMap(data) {
+		message, err = codec.DecodeJSON[Message](data)
+		return message, nil, err
+	}
+	message, compressed, err = codec.DecodeCBOR[Message](data)
+	if err == nil && (!message.isCompact() || message.Role > view.RoleWorker || message.LogReport != nil || message.Response != nil ||
+		message.Update != nil && (message.Update.State != nil || len(message.Update.Changes) > 0)) {
+		err = errors.New("only a renewal or a grant of a server or worker may be encoded as CBOR")
+	}
+	return message, compressed, err
 }
 
 func (u *update) addDelta(compressed []byte) error {

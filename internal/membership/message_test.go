@@ -95,3 +95,25 @@ func TestSharedDeltaSurvivesEncoding(t *testing.T) {
 		t.Errorf("shared state sent = %t, shared changes sent = %t, expected both", hasState, hasChanges)
 	}
 }
+
+// BenchmarkRenewalEncoding measures what a coordinator does for one renewal: decode it, and encode its grant.
+func BenchmarkRenewalEncoding(b *testing.B) {
+	s := startSimulator(b, simOptions{nodeCount: 4, workerCount: 1, voterCount: 3})
+	var request, answer *Message
+	s.observeSend = func(_ *simProcess, message *Message) {
+		if message.Renewal != nil && message.From.Node == 4 {
+			request = message
+		} else if message.Update != nil && message.To.Node == 4 {
+			answer = message
+		}
+	}
+	s.runFor(3 * time.Second)
+	for name, encode := range map[string]func([]byte, any) []byte{"JSON": codec.AppendJSON, "CBOR": codec.AppendCBOR} {
+		b.Run(name, func(b *testing.B) {
+			for data, buffer := encode(nil, request), []byte(nil); b.Loop(); buffer = encode(buffer[:0], answer) {
+				_, err := DecodeMessage(data)
+				requireNoError(b, err)
+			}
+		})
+	}
+}

@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"bytes"
 	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
@@ -139,7 +138,11 @@ func (m *mockMember) hasLease() bool {
 }
 
 func (m *mockMember) send(address, key string, body any) {
-	m.messenger.Send(address, &mockMessage{codec.EncodeJSON(map[string]any{
+	encode := codec.AppendJSON
+	if key == "renewal" {
+		encode = codec.AppendCBOR
+	}
+	m.messenger.Send(address, &mockMessage{encode(nil, map[string]any{
 		"cluster_id": testClusterID, "generation": 1, "from": m.self, "incarnation": m.incarnation, "role": m.role,
 		"to": replicated.Peer{Address: address}, key: body,
 	})})
@@ -174,8 +177,14 @@ func (m *mockMember) sendRequest() {
 }
 
 func (m *mockMember) handleMessage(data []byte) error {
-	envelope, delta, _ := bytes.Cut(data, []byte{0})
-	message, err := membership.DecodeMessage(envelope)
+	var delta []byte
+	var message *membership.Message
+	var err error
+	if codec.IsCBORMap(data) {
+		message, delta, err = codec.DecodeCBOR[membership.Message](data)
+	} else {
+		message, err = membership.DecodeMessage(data)
+	}
 	if err != nil {
 		return err
 	}
