@@ -292,6 +292,45 @@ func TestServerThatFailsManyWorkersLoses(t *testing.T) {
 	}
 }
 
+// The coordinator answers probes and is answered, but its renewals queue for longer than any timeout.
+func TestOverloadOfALargeClusterCausesNoHandoverAndFencesOnlyTheDead(t *testing.T) {
+	t.Parallel()
+	s := newSimulator(t, simOptions{nodeCount: 265, workerCount: 260, voterCount: 3})
+	s.startStoppedHosts()
+	s.waitUntilHealthy(time.Minute)
+	s.runFor(2 * DefaultFailureTimeout)
+	before, dead := s.findCoordinator().process.machine.coordinator, s.getLastHost()
+	s.holdMessage = func(message *Message) bool {
+		return message.Renewal != nil && (message.From.Node > 200 || message.From.Node == 5)
+	}
+	s.powerOff(dead)
+	s.runFor(20 * time.Second)
+	s.holdMessage = func(message *Message) bool { return message.Renewal != nil && message.From.Node > 200 }
+	s.runFor(15 * time.Second)
+	s.requireLostNodes(dead)
+	s.holdMessage = nil
+	if s.waitUntilHealthy(15 * time.Second); s.findCoordinator().process.machine.coordinator != before {
+		s.failf("the coordinator has handed over")
+	}
+}
+
+func TestLargeClusterReplacesACoordinatorThatMissesASite(t *testing.T) {
+	t.Parallel()
+	s := newSimulator(t, simOptions{nodeCount: 265, workerCount: 260, voterCount: 3})
+	s.startStoppedHosts()
+	s.waitUntilHealthy(time.Minute)
+	s.runFor(2 * DefaultFailureTimeout)
+	coordinator := s.findCoordinator()
+	for _, worker := range s.listWorkerHosts() {
+		s.cutLink(worker, coordinator)
+		s.cutLink(coordinator, worker)
+	}
+	s.waitUntil(10*time.Second, "a handover", func() bool { return s.findCoordinator() != coordinator })
+	if s.runFor(30 * time.Second); len(s.checks.latest.WorkerDepartures) > 0 {
+		s.failf("a worker was removed: %+v", s.checks.latest.WorkerDepartures[0])
+	}
+}
+
 func TestWorkersSurviveRestartOfAllDaemons(t *testing.T) {
 	runSeeds(t, workerOptions, func(s *simulator) {
 		var predecessors []*simProcess

@@ -141,8 +141,8 @@ type Detector struct {
 	returnDeadline, congestionDeadline time.Duration
 	// excessTime is the last reading of clock at which the suspects exceeded the memory reserve.
 	excessTime time.Duration
-	// losslessTime is the last reading of clock at which the coordinator was not losing packets.
-	losslessTime time.Duration
+	// healthyTime is the last reading of clock at which the coordinator was neither slow nor lossy.
+	healthyTime time.Duration
 	// No Request is repeated before requestTime, and no handover before handoverTime.
 	requestTime, handoverTime time.Duration
 }

@@ -11,6 +11,7 @@
 //     The member's own pauses of up to T/2 do not. A refusal too needs that T if the member can have a successor.
 //  3. A coordinator hands over if other voters reach a suspect that it does not, if its quorum checks are repeatedly
 //     late, if it loses probes of several members, or if it is an end of a broken link.
+//     Above 256 members, the first needs 3/4 T without an answer to its own probes, and the next two must last for 8 T.
 //     A suspect that then has no lease for another T is dead.
 //  4. With more suspects than the memory reserve covers, a refusal is not enough, one voter that reaches a suspect
 //     overrules the majority, and a coordinator without a second observer waits. Members that are late in large
@@ -32,7 +33,7 @@
 //   - If 4 workers of a rack or site, and 1% of them, are suspects at once, they are dead only after 3/2 T.
 //     While others of that rack or site return, that extends up to 2 T.
 //   - A worker that only the coordinator misses is dead after 3/2 T. If 4 are missed, the coordinator first hands over.
-//     No suspicion outlasts 4 T.
+//     No suspicion outlasts 4 T, except while the suspects of a mass failure answer the coordinator's own probes.
 //   - The worker of a broken link is dead, unless the server fails more other servers than the worker does,
 //     or a larger share of its peers.
 package detector

@@ -17,8 +17,11 @@ const (
 	membersPerBriefMiss = 16
 )
 
-// maxPromptHandoverCount is the largest number of members with which that causes a handover at once.
+// Above maxPromptHandoverCount members, a handover needs evidence that an overload does not produce. All members
+// would reconnect, which adds to the overload and suspends more of them than a few lost messages do.
 const maxPromptHandoverCount = 256
+
+func (d *Detector) isHandoverCostly() bool { return len(d.byID) > maxPromptHandoverCount }
 
 // updateMiss records whether the evidence on the suspect m points to the coordinator.
 func (d *Detector) updateMiss(m *memberState, results tally, exceedsReserve bool) {
@@ -33,6 +36,9 @@ func (d *Detector) updateMiss(m *memberState, results tally, exceedsReserve bool
 	}
 	m.isMissed = results.reachedCount > 0 && !d.isReturning(m) &&
 		(isSilent && (isReachedByHalf || exceedsReserve) || d.IsOverdue(m.ID))
+	if d.isHandoverCostly() && d.getAge(m) < d.timing.maxSuspicion { // An overload is slow, and a broken path is silent.
+		m.isMissed = m.isMissed && own != nil && own.countSilentRounds() >= brokenRoundCount && results.steadyCount > 0
+	}
 }
 
 // listMissedMembers leaves out new misses: a member that resumes after a stall answers one of the voters first.
@@ -62,33 +68,35 @@ func (d *Detector) isLosingPackets() bool {
 		slices.ContainsFunc(d.members, hasReturned)
 }
 
-// confirmPacketLoss is isLosingPackets, which in a large cluster must outlast the evidence of one overload.
-// All members would reconnect, and that suspends more of them than a few lost messages do.
-func (d *Detector) confirmPacketLoss() bool {
-	if !d.isLosingPackets() {
-		d.losslessTime = d.quorumTime
-		return false
+// findDegradation returns why the coordinator is slow or lossy, or "". Where a handover is costly, that must have lasted.
+func (d *Detector) findDegradation() (reason string) {
+	switch {
+	case d.isLosingPackets():
+		reason = "it loses messages of several members that other voters receive"
+	case len(d.clock.lateTimes) > maxLateCheckCount && len(d.listCandidates()) > len(d.voters)/2:
+		// The quorum has a voter to spare, so no single other voter explains the delays.
+		reason = "its quorum checks are repeatedly late"
+	default:
+		d.healthyTime = d.quorumTime
 	}
-	return len(d.byID) <= maxPromptHandoverCount || d.quorumTime-d.losslessTime > d.timing.fastLinkReport
+	if d.isHandoverCostly() && d.quorumTime-d.healthyTime < 2*d.timing.maxSuspicion {
+		return ""
+	}
+	return reason
 }
 
 func (d *Detector) planHandover(now time.Duration, isLinkEnd bool, decision *Decision) {
 	missed := append(d.listMissedMembers(), d.listMissedWorkers()...)
 	isFirstCoordinator := func(m *memberState) bool { return m.formerCoordinator == 0 || m.formerCoordinator == d.self }
-	var reason string
-	isLosingPackets := d.confirmPacketLoss()
+	reason := d.findDegradation()
 	switch {
 	case now < d.handoverTime:
 		return
 	case slices.ContainsFunc(missed, isFirstCoordinator), len(missed) > 0 && d.quorumTime > d.timing.timeout:
 		reason = "other voters reach members that it does not"
-	case isLosingPackets:
-		reason = "it loses messages of several members that other voters receive"
+	case reason != "":
 	case isLinkEnd:
 		reason = "it is an end of a broken link"
-	case len(d.clock.lateTimes) > maxLateCheckCount && len(d.listCandidates()) > len(d.voters)/2:
-		// The quorum has a voter to spare, so no single other voter explains the delays.
-		reason = "its quorum checks are repeatedly late"
 	default:
 		return
 	}

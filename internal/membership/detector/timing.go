@@ -11,6 +11,8 @@ const (
 	// silentRoundCount consecutive rounds are enough for a decision that removes no additional member:
 	// a handover, or the choice between the ends of a broken link.
 	silentRoundCount = roundsPerTimeout / 3
+	// brokenRoundCount consecutive rounds are needed instead where a handover is costly.
+	brokenRoundCount = roundsPerTimeout * 3 / 4
 )
 
 // timing holds the intervals that derive from a failure timeout. The comments give their values at 6 s.

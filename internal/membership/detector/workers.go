@@ -30,6 +30,8 @@ type domainState struct {
 	// For a site, failureTime is when most of its probed suspects had last failed, and no observer had reached any.
 	failureTime              time.Duration
 	failedCount, probedCount int
+	// Until overloadDeadline, a suspect of the site has recently answered the coordinator, so the others may only be late.
+	overloadDeadline time.Duration
 }
 
 // workerState is the part of a memberState that only a worker has.
@@ -37,6 +39,8 @@ type workerState struct {
 	// domains has the worker's site, and then its rack if it has one.
 	domains  []*domainState
 	isProbed bool
+	// minProbeTime lets other suspects into the sample once this one has answered.
+	minProbeTime time.Duration
 }
 
 // workerSet is the workers of a Detector.
@@ -119,7 +123,7 @@ func (d *Detector) updateWorkerSuspects() (suspects []*memberState) {
 				state.suspectCount++
 			}
 		}
-		if m.isProbed = m.isProbed && isSuspect; m.isProbed { // It stays in the sample, since a verdict takes many rounds.
+		if m.isProbed = m.isProbed && isSuspect && d.quorumTime >= m.minProbeTime; m.isProbed { // It stays in the sample, since a verdict takes many rounds.
 			w.probed = append(w.probed, m)
 			m.domains[0].probedCount++
 		}
@@ -130,7 +134,8 @@ func (d *Detector) updateWorkerSuspects() (suspects []*memberState) {
 	// Each site gets a share, also if another has filled the sample.
 	for _, m := range suspects {
 		site := m.domains[0]
-		if !m.isProbed && (len(w.probed) < maxProbedWorkerCount || site.probedCount < minMassFailureCount && len(w.probed) < 2*maxProbedWorkerCount) {
+		if !m.isProbed && d.quorumTime >= m.minProbeTime &&
+			(len(w.probed) < maxProbedWorkerCount || site.probedCount < minMassFailureCount && len(w.probed) < 2*maxProbedWorkerCount) {
 			m.isProbed, w.probed = true, append(w.probed, m)
 			site.probedCount++
 		}
@@ -140,10 +145,20 @@ func (d *Detector) updateWorkerSuspects() (suspects []*memberState) {
 
 // evaluateWorkers declares the deaths among suspects, which is the result of updateWorkerSuspects.
 func (d *Detector) evaluateWorkers(now time.Duration, suspects []*memberState, observers []uint32, decision *Decision) {
-	reachedSites := map[*domainState]bool{}
+	reachedSites, waitingCount := map[*domainState]bool{}, 0
+	for _, m := range suspects {
+		if !m.isProbed && d.quorumTime >= m.minProbeTime {
+			waitingCount++
+		}
+	}
 	for _, m := range d.workers.probed {
 		results := d.countResults(m, observers)
 		d.updateMiss(m, results, false)
+		if own := d.reports[d.self].rawResults[m.ID]; own != nil && own.isReached() && m.isLateWithOthers {
+			if m.domains[0].overloadDeadline = d.quorumTime + 2*d.timing.timeout; waitingCount > 0 && own.IsReliable() {
+				m.minProbeTime, waitingCount = d.quorumTime+d.timing.maxSuspicion, waitingCount-1
+			}
+		}
 		if reachedSites[m.domains[0]] = reachedSites[m.domains[0]] || results.reachedCount > 0; d.hasFailedProbes(m, results) {
 			m.domains[0].failedCount++
 		}
@@ -193,7 +208,7 @@ func (d *Detector) judgeWorker(m *memberState, observers []uint32, isCoordinator
 		results = d.countResults(m, observers)
 	}
 	isSilent := d.hasFailedProbes(m, results) ||
-		results.reachedCount == 0 && m.domains[0].failureTime > max(0, m.leaseTime+intervals.timeout/2)
+		results.reachedCount == 0 && d.quorumTime >= m.minProbeTime && m.domains[0].failureTime > max(0, m.leaseTime+intervals.timeout/2)
 	switch {
 	case results.isMajority(results.refusedCount) && !m.isReplaceable && !m.isLateWithOthers:
 		death.Cause = "its address refuses connections"
@@ -201,6 +216,7 @@ func (d *Detector) judgeWorker(m *memberState, observers []uint32, isCoordinator
 	case isSilent:
 		death.Cause = fmt.Sprintf("it has not renewed its lease for %v", m.FailureTimeout)
 	case d.quorumTime < intervals.timeout/2: // This coordinator must have had time to grant a lease.
+	case m.isLateWithOthers && d.quorumTime < m.domains[0].overloadDeadline:
 	case m.isMissed && !isCoordinatorAtFault && age >= intervals.workerOutage && d.hasFailedOwnProbes(m):
 		death.Cause, death.UnreachedNodes = "it cannot exchange messages with the coordinator", d.listFailedObservers(m, observers)
 	case age >= intervals.maxSuspicion && (len(d.voters) > 1 || d.hasOtherLease()):
