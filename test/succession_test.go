@@ -165,9 +165,18 @@ func TestRestartKeepsTheSessionOfAnUnconfirmedRelease(t *testing.T) {
 }
 
 func TestReplayWaitsForTheFenceOfANodeThatIsNotDemoted(t *testing.T) {
-	c := startCluster(t, localcluster.Options{
-		NodeCount: 5, FailureTimeout: shortFailureTimeout, Settings: map[string]any{"demotion": false},
-	})
+	checkReplayWaitsForLastNode(t, localcluster.Options{Settings: map[string]any{"demotion": false}})
+}
+
+func TestReplayWaitsForTheFenceOfAWorker(t *testing.T) {
+	checkReplayWaitsForLastNode(t, localcluster.Options{WorkerCount: 1})
+}
+
+// checkReplayWaitsForLastNode restarts node 4 while node 5 is paused and cannot be fenced.
+func checkReplayWaitsForLastNode(t *testing.T, options localcluster.Options) {
+	t.Helper()
+	options.NodeCount, options.FailureTimeout = 5, shortFailureTimeout
+	c := startCluster(t, options)
 	client := c.dial(4)
 	var lock *loftlock.Lock
 	var target loftlock.Resource

@@ -181,15 +181,16 @@ func (d *Daemon) listAwaitedPIDs() (pids []int32) {
 // superviseReplay runs outside the loop until the masters have adopted all locks, or the replay has failed.
 func (d *Daemon) superviseReplay() {
 	var exited []*inheritedSession
-	var checkDuration time.Duration
+	var checkDuration, stallTime time.Duration
 	for isRunning := true; isRunning; {
 		var awaited []*inheritedSession
+		hasPendingFence := stallTime >= d.config.FailureTimeout && len(d.runner.GetLocalStatus().Fences) > 0
 		err := d.runInline(func() {
 			// The later phases wait only for other nodes.
 			if isRunning = d.replay.phase == replayAwaitingClients || d.replay.phase == replayAwaitingEngine; isRunning {
 				awaited = d.checkAwaitedSessions(exited)
-				d.checkReplayProgress()
-				isRunning = d.replay.phase != replayFailed
+				d.checkReplayProgress(hasPendingFence)
+				isRunning, stallTime = d.replay.phase != replayFailed, d.getReplayStallTime()
 			}
 		})
 		if err != nil {
@@ -278,9 +279,9 @@ func (d *Daemon) getReplayStallTime() time.Duration {
 
 // checkReplayProgress does not count the time without a lease or with another node silent, which must not get this one
 // fenced. A silent node need not be demoted, and may delay the replay by way of a third.
-func (d *Daemon) checkReplayProgress() {
+func (d *Daemon) checkReplayProgress(hasPendingFence bool) {
 	state := &d.replay
-	if d.leaseDeadline <= d.now || d.hasSilentMember() {
+	if d.leaseDeadline <= d.now || d.hasSilentMember() || d.getReplayStallTime() >= d.config.FailureTimeout && (hasPendingFence || d.hasDemotedWorker()) {
 		state.progressTime = d.now
 	}
 	stallTime := d.getReplayStallTime()
@@ -294,6 +295,16 @@ func (d *Daemon) checkReplayProgress() {
 func (d *Daemon) hasSilentMember() bool {
 	isDemoted := func(member view.Member) bool { return member.IsDemoted() && member.Successor == 0 }
 	return len(d.engine.GetSuspects()) > 0 || slices.ContainsFunc(d.view.Members, isDemoted)
+}
+
+// hasDemotedWorker visits every worker. The rounds and rebuilds that a replay needs wait for the silent ones.
+func (d *Daemon) hasDemotedWorker() bool {
+	for worker := range d.view.Workers.All() {
+		if worker.IsDemoted() && worker.Successor == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *Daemon) failReplay(reason string) {

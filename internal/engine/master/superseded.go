@@ -11,12 +11,37 @@ import (
 // ignore its generation, and the directory names it to nobody. It must only never be reported to a new directory.
 
 type supersededState struct {
-	// doubtfulEpochs has the shards that have moved before the node knew all takeovers of their
-	// last directory. Its copies from before the given epoch are discarded and not reported.
-	doubtfulEpochs map[int]uint32
+	// doubts has the shards that have moved before the node knew all takeovers of their last directory.
+	doubts map[int]doubt
 	// Nobody may report these groups, by shard, since the node has dropped a copy without the directory's
 	// knowledge: since the last move of the shard, or as a partial copy at any time.
 	droppedAtView, abandoned map[int]peer.GroupFilter
+}
+
+type doubt struct {
+	// The node's copies from before discardedEpoch are discarded and not reported.
+	discardedEpoch uint32
+	// So are those from before movedEpoch, unless directory, if that is not zero, is heard in that epoch.
+	movedEpoch uint32
+	directory  view.MemberID
+}
+
+// GetDoubtedDirectory returns the former directory of a shard whose answer would keep the node's copies there, or zero.
+func (m *Master) GetDoubtedDirectory(shardIndex int) (directory view.MemberID, epoch uint32) {
+	return m.superseded.doubts[shardIndex].directory, m.superseded.doubts[shardIndex].movedEpoch
+}
+
+// ResolveDoubt precedes the reports for a shard. A frame that a directory sends after it has lost the shard follows all its news of takeovers.
+func (m *Master) ResolveDoubt(shardIndex int) {
+	switch current := m.superseded.doubts[shardIndex]; {
+	case current.directory == 0:
+	case !m.Network.HasReceivedUpTo(current.directory, current.movedEpoch):
+		m.superseded.doubts[shardIndex] = doubt{discardedEpoch: current.movedEpoch}
+	case current.discardedEpoch == 0:
+		delete(m.superseded.doubts, shardIndex)
+	default:
+		m.superseded.doubts[shardIndex] = doubt{discardedEpoch: current.discardedEpoch}
+	}
 }
 
 func (m *Master) handleSuperseded(_ view.MemberID, message peer.Superseded) {
@@ -40,8 +65,9 @@ func (m *Master) PrepareView(next *view.View) {
 		if shard == next.Shards[index] {
 			continue
 		}
-		if delete(m.superseded.droppedAtView, index); !m.KnowsTakeoversOf(shard.Owner, next) {
-			m.superseded.doubtfulEpochs[index] = next.Epoch
+		delete(m.superseded.droppedAtView, index)
+		if m.ResolveDoubt(index); !m.KnowsTakeoversOf(shard.Owner, next) {
+			m.superseded.doubts[index] = doubt{m.superseded.doubts[index].discardedEpoch, next.Epoch, shard.Owner}
 		}
 	}
 }
@@ -80,7 +106,7 @@ func (m *Master) PrepareReport(cell arena.Cell) (generation uint64, mayHaveValue
 	if groupCopy.flags&keepsValues != 0 {
 		return reference.Generation, true
 	}
-	if node.GetEpoch(reference.Generation) < m.superseded.doubtfulEpochs[m.GetShardIndex(reference.Hash)] {
+	if node.GetEpoch(reference.Generation) < m.superseded.doubts[m.GetShardIndex(reference.Hash)].discardedEpoch {
 		m.abortAnyMigration(cell)
 		m.dropCopy(cell, m.superseded.droppedAtView)
 		return 0, false

@@ -25,6 +25,8 @@ type request struct {
 	shardIndexes []int
 	// replyTo is the relay that has brought the request, or the directory once anything has been sent to that.
 	replyTo view.MemberID
+	// doubts is not nil until the pass starts. It holds the former directories whose answers the pass waits for, with their epochs.
+	doubts map[view.MemberID]uint32
 	// pass is nil once the request's pass has ended, and then isScanned is set once the directory has been told.
 	pass      *pass
 	isScanned bool
@@ -85,8 +87,33 @@ func (r *reporter) addRequest(sender view.MemberID, message peer.ReportRequest) 
 	for _, index := range added.shardIndexes {
 		r.byShard[index] = added
 	}
-	r.requests = append(r.requests, added)
-	r.startPass(added, store.Scan{}, 0)
+	r.requests, added.doubts = append(r.requests, added), make(map[view.MemberID]uint32)
+	for _, index := range added.shardIndexes {
+		if directory, epoch := r.master.GetDoubtedDirectory(index); added.doubts[directory] < epoch {
+			added.doubts[directory] = epoch
+			r.Network.RequestAcknowledgement(directory)
+		}
+	}
+}
+
+// canStart lets a node that has been demoted first learn which of its groups were taken over, so that it can report the others.
+func (r *reporter) canStart(checked *request) bool {
+	for directory, epoch := range checked.doubts {
+		if r.MayBeRunning(directory) && !r.Network.IsSilent(directory) && !r.Network.HasReceivedUpTo(directory, epoch) {
+			return false
+		}
+	}
+	return checked.doubts != nil
+}
+
+func (r *reporter) startRequest(started *request) {
+	started.doubts = nil
+	for _, index := range started.shardIndexes {
+		if r.View.Shards[index] == started.shard {
+			r.master.ResolveDoubt(index)
+		}
+	}
+	r.startPass(started, store.Scan{}, 0)
 }
 
 func (r *reporter) startPass(only *request, position store.Scan, stalledOn view.MemberID) {
@@ -146,7 +173,7 @@ func (r *reporter) canRun(checked *pass) bool {
 }
 
 func (r *reporter) canContinue() bool {
-	return len(r.requests) > 0 && (r.canScan() || slices.ContainsFunc(r.requests, r.canFinish))
+	return len(r.requests) > 0 && (r.canScan() || slices.ContainsFunc(r.requests, r.canStart) || slices.ContainsFunc(r.requests, r.canFinish))
 }
 
 func (r *reporter) canScan() bool {
@@ -154,7 +181,7 @@ func (r *reporter) canScan() bool {
 }
 
 func (r *reporter) canFinish(checked *request) bool {
-	return checked.pass == nil && (checked.replyTo != checked.Directory || r.Network.HasCredit(checked.Directory, network.Bulk)) &&
+	return checked.pass == nil && checked.doubts == nil && (checked.replyTo != checked.Directory || r.Network.HasCredit(checked.Directory, network.Bulk)) &&
 		(!checked.isScanned || slices.ContainsFunc(checked.frozenGroups, r.canReport))
 }
 
@@ -164,6 +191,11 @@ func (r *reporter) canReport(cell arena.Cell) bool {
 
 // continueReports works while the work budget lasts.
 func (r *reporter) continueReports() {
+	for _, current := range r.requests {
+		if r.canStart(current) {
+			r.startRequest(current)
+		}
+	}
 	for r.Cells.HasWorkBudget() && r.canScan() {
 		if r.running == nil {
 			r.listGroups(r.selectPass())

@@ -102,7 +102,7 @@ var mutations = []mutation{
 	{"partial copy grants no write", "master/partial.go", "!resource.PR.Covers(item.Mode) || ", ""},
 	{"partial copy suspends its queues", "master/listener.go", "return (*Master)(l).IsPartial(group)", "return false"},
 	{"takeover restarts after a death", "master/viewchange.go", "slices.ContainsFunc(current.owners, isDead)", "false"},
-	{"doubtful copy is not reported", "master/superseded.go", "m.superseded.doubtfulEpochs[index] = next.Epoch", ""},
+	{"doubtful copy is not reported", "master/superseded.go", "!m.Network.HasReceivedUpTo(current.directory, current.movedEpoch):", "false:"},
 	{"handover names the witnessed groups", "directory/witness.go", "= message.Groups\n", "= peer.GroupFilter{}\n"},
 	{"handover names the discarded copies", "recovery/report.go", "message.Groups.Unite(r.master.GetDroppedGroups(index))", ""},
 	{"handover needs a certificate", "directory/shard.go", "s.hasCertificate && ", ""},
