@@ -150,7 +150,7 @@
 //     the faults above. In the other scenarios, slow-links is such a delay of up to 60 ms)
 //   - restarts-without-delay: Lease fencing, and no delay (All restarts that keep the locks)
 //   - workers-lease: workers under lease fencing (The faults of workers)
-//   - worker-restarts: restarts, with three servers and three workers (All restarts that keep the locks)
+//   - worker-restarts: restarts, with four servers and four workers (All restarts that keep the locks)
 //
 // The soak repeats checked rounds of eight faults, while clients also lock names that are never used again. Four
 // daemons run throughout, and it prints their resident memory every 30 s. It fails if the median of the last quarter

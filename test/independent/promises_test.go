@@ -76,7 +76,7 @@ var scenarios = []struct {
 	{"restarts-without-delay", changeSetup(leaseSetup, func(s *setup) { s.hasRestarts, s.memoryCap = true, "32MiB" }), nil, restartFaults},
 	{"workers", workerSetup, selectFaults("isolate-workers,worker-churn"), slices.Concat(workerFaults, faults)},
 	{"workers-lease", changeSetup(workerSetup, func(s *setup) { s.fenceMethod, s.agentAction = "lease", "" }), nil, workerFaults},
-	{"worker-restarts", changeSetup(restartSetup, func(s *setup) { s.nodeCount, s.workerCount = 6, 3 }), nil, restartFaults},
+	{"worker-restarts", changeSetup(restartSetup, func(s *setup) { s.nodeCount, s.workerCount = 8, 4 }), nil, restartFaults},
 }
 
 // selectFaults returns the faults with the comma-separated names, in that order.

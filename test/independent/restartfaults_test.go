@@ -103,7 +103,7 @@ type restartRun struct {
 	*cluster
 	signal      syscall.Signal
 	coordinator *machine
-	// The first stagedPeerCount of others have a staged client, and the first is not the coordinator.
+	// The first stagedPeerCount of others have a staged client, and the first is a server other than the coordinator.
 	owners, others []*machine
 	// startContention runs the contention stage, in its first call.
 	startContention func()
@@ -119,6 +119,10 @@ func (c *cluster) runRestartPlan(plan restartPlan, signal syscall.Signal, t targ
 	}
 	if r.others[0] == t.coordinator {
 		slices.Reverse(r.others)
+	}
+	if c.workerCount > 0 { // The first peer masters groups.
+		index := slices.IndexFunc(r.others, func(m *machine) bool { return m != t.coordinator && !slices.Contains(c.listWorkers(), m) })
+		r.others[0], r.others[index] = r.others[index], r.others[0]
 	}
 	clients := r.startStagedClients(plan.queueLength)
 	runStage := func() {
