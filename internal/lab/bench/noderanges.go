@@ -36,8 +36,8 @@ func ParsePlannedFailure(text string) (FaultRecord, error) {
 	nodeText, timeText, hasTime := strings.Cut(text, "@")
 	for nodeRange := range strings.SplitSeq(nodeText, ",") {
 		first, last, err := parseRange(nodeRange, strconv.Atoi)
-		if err != nil || first < 1 || last > localcluster.MaxNodeCount {
-			return record, fmt.Errorf("planned failure %q: %q is no node or range of nodes from 1 to %d",
+		if err != nil || first < 1 || last-first >= localcluster.MaxNodeCount {
+			return record, fmt.Errorf("planned failure %q: %q is no node or range of at most %d nodes",
 				text, nodeRange, localcluster.MaxNodeCount)
 		}
 		for node := first; node <= last; node++ {
