@@ -19,8 +19,9 @@ Linux never caches the ACL of a FUSE root inode, which it creates before `INIT`.
 
 A client of da295f6 puts the mount table's root into a path's names. With its `run` and its Python package, a path whose directory was missing then had a second
 holder in 15 of 24 pairs of client, holder and mount point, and a file linked under an old holder's lock in 1 of 4. No value of the mount's attributes cancels that component, and further names
-in new clients would not join two old ones. So the daemon removes it from each name, after which all 28 conflict. What remains is on the safe side: such a client cannot
-examine the listed names, so on a file with several links it waits for each path lock that is older than the file's last change, and fails after 10 s.
+in new clients would not join two old ones. So the daemon removes it from each name, after which all 28 conflict. Such a client could then not
+examine the listed names, and took each older path lock for a hard link to its file. So the daemon also inserts the component into that client's listings. It cannot if its node
+has mounts of both forms, or of different subdirectories, in one lockspace. The false conflict remains there.
 
 The first version opened `/dev/fuse` inside the temporary mount namespace, which kept a copy of the mount of `/dev` alive.
 

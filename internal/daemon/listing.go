@@ -155,8 +155,10 @@ func (d *Daemon) requestListing(call adminCall, request *wire.AdminRequest) {
 	if request.Node != 0 {
 		members = []view.Member{*member}
 	}
+	roots := call.client.listLiteralRoots(filter)
 	call.finishAsync(func(ctx context.Context) (any, error) {
 		listing, err := d.collectListing(ctx, members, filter)
+		insertMountRoot(listing, roots)
 		return listing, cmp.Or(err, checkConcealment(filter, listing))
 	})
 }

@@ -333,7 +333,10 @@ func (fs *fileSystem) createServer() (err error) {
 		return err
 	}
 	device := mountlink.Message{
-		Device: &mountlink.Device{Mountpoint: fs.mountpoint, Number: fs.mountDevice}, ChangeRecord: fs.advisory.record.changes,
+		Device: &mountlink.Device{
+			Mountpoint: fs.mountpoint, Number: fs.mountDevice, Lockspace: []byte(fs.lockspace), RootNames: fs.listRootNames(),
+		},
+		ChangeRecord: fs.advisory.record.changes,
 	}
 	err = fs.daemon.addDescriber(func(link *linkConnection) error {
 		fs.updateWatchdog(link)

@@ -3,6 +3,7 @@ package lockfs
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -117,4 +118,12 @@ func (fs *fileSystem) changeRootID(nodeID uint64) {
 	defer fs.mutex.Unlock()
 	delete(fs.nodesByID, fs.root.id)
 	fs.root.id, fs.nodesByID[nodeID] = nodeID, fs.root
+}
+
+// listRootNames returns mountlink.Device.RootNames.
+func (fs *fileSystem) listRootNames() [][]byte {
+	if fs.root.id == fuse.FUSE_ROOT_ID {
+		return nil
+	}
+	return [][]byte{[]byte(pathFamily), []byte(sourceFamily + strings.TrimSuffix(fs.source.pathInFileSystem, "/"))}
 }

@@ -163,6 +163,7 @@ func (r *tableRestorer) restoreDevice() (err error) {
 	if fs.handover.listener, err = takeSocket[*net.UnixListener](r.predecessor, r.state.Listener, net.FileListener); err != nil {
 		return err
 	}
+	fs.root = &node{id: r.state.Nodes[0].ID} // restoreTables replaces it.
 	if err := fs.createServer(); err != nil {
 		return err
 	}
