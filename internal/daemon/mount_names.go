@@ -8,8 +8,9 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// A client before wire.MountRootVersion has resource.MountRoot in the names of a mount's paths, which each request loses when it is
-// decoded. Its search for hard links must find the component in a listing, or it would count every locked path as a possible link.
+// A client of da295f6 has resource.MountRoot in the names of a mount's paths, which each request loses when it is decoded. Its search for
+// hard links must find the component in a listing, or it would count every locked path as a possible link. The searches of later clients,
+// which would miss a link under such a name, have KnownDirectories.
 
 // listLiteralRoots returns the names after which c expects resource.MountRoot in the listing of filter. It also removes that
 // component from the filter's directories.
@@ -17,7 +18,7 @@ func (c *client) listLiteralRoots(filter *wire.LockFilter) (roots [][]byte) {
 	for index, directory := range filter.Directories {
 		filter.Directories[index] = resource.RemoveMountRoot(directory)
 	}
-	if c.version >= wire.MountRootVersion || !filter.SelectsFamilies() {
+	if c.version >= wire.MountRootVersion || len(filter.KnownDirectories) > 0 || !filter.SelectsFamilies() {
 		return nil
 	}
 	isFirst := true

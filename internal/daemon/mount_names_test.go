@@ -39,6 +39,9 @@ func TestListingHasMountRootForOlderClient(t *testing.T) {
 		}
 		filter := wire.LockFilter{Lockspace: []byte("mount"), Directories: [][]byte{[]byte("path/"), []byte("source/./")}}
 		insertMountRoot(&listing, c.listLiteralRoots(&filter))
+		if filter.KnownDirectories = filter.Directories; c.listLiteralRoots(&filter) != nil {
+			t.Errorf("%s: a search with KnownDirectories gets the mount's root", description)
+		}
 		for index, lock := range listing.Locks {
 			if string(lock.Name) != test.expected[index] {
 				t.Errorf("%s: the listing has %q: expected %q", description, lock.Name, test.expected[index])

@@ -19,6 +19,9 @@ import (
 // handoverTimeout bounds each wait for the successor.
 const handoverTimeout = 10 * time.Second
 
+// maxHandoverIdleCount bounds the idle nodes that keep their locks in a handover, since all calls wait while the successor restores them.
+const maxHandoverIdleCount = 32768
+
 // restartRetryInterval separates the attempts of a restart, since systemd sends its signal only once.
 const restartRetryInterval = 20 * time.Second
 
@@ -79,6 +82,7 @@ func (fs *fileSystem) handOverMount(successor handoverSocket) (err error) {
 		return fmt.Errorf("query the daemon: %w", err)
 	}
 	// An eviction can take 1 s, and a scan would start further ones between the attempts to freeze.
+	fs.trimIdleNodes(maxHandoverIdleCount)
 	fs.setEvictionPaused(true)
 	defer fs.setEvictionPaused(false)
 	frozen, err := fs.freezeMount()

@@ -18,7 +18,7 @@ const (
 	timeoutVersion = 4
 	// fencingVersion is the first version whose EventWelcome has IsFencedByLease.
 	fencingVersion = 5
-	// MountRootVersion is the first version whose clients omit resource.MountRoot from the names of paths.
+	// MountRootVersion is the first version of which all clients omit resource.MountRoot from the names of paths.
 	MountRootVersion = 5
 	// RetiredClientVersion is the highest version of the clients whose path locks miss those of later ones. They are refused.
 	RetiredClientVersion = 3
