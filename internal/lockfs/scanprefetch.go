@@ -119,19 +119,33 @@ func (p *scanPrefetcher) runScan(directory *node, scan *directoryScan, names []s
 	scan.isRunning = false
 }
 
-// recognizeOrder returns the first names to prefetch. It needs no lock, since an outdated listing only causes a wrong guess.
-func (p *scanPrefetcher) recognizeOrder(directory *node, scan *directoryScan) (names []string) {
-	p.fs.mutex.Lock()
+// listEntries returns the first entries of directory, as far as it can read them under a cached lock that no other node needs.
+// Without the lock, an NFS client could cache a listing from between two changes that leave the same change time.
+func (p *scanPrefetcher) listEntries(directory *node) (entries []scanorder.Entry) {
+	fs, required := p.fs, claimMeta(directory, loftlock.PR)
+	pins, isPinned := fs.tryPinLocks(required)
+	defer pins.unpinAll()
+	fs.mutex.Lock()
 	isListed := directory.listing != nil || directory.handleCount > 0
-	p.fs.mutex.Unlock()
-	var entries []scanorder.Entry
+	fs.mutex.Unlock()
 	var stat unix.Statx_t
-	if isListed || readStatWithFlags(directory.descriptor, "", p.fs.source.getStatFlags(), &stat) == nil && stat.Size <= maxUnlistedScanBytes {
-		_ = visitDirectoryEntries(directory.getPath()+"/.", func(entry fuse.DirEntry) (mustContinue bool) { // A part is useful too.
-			entries = append(entries, scanorder.Entry{Name: entry.Name, Inode: entry.Ino})
-			return len(entries) < maxScanEntryCount
-		})
+	if !isPinned || !isListed && (readStat(directory.descriptor, "", &stat) != nil || stat.Size > maxUnlistedScanBytes) {
+		return nil
 	}
+	_ = visitDirectoryEntries(directory.getPath()+"/.", func(entry fuse.DirEntry) (mustContinue bool) { // A part is useful too.
+		entries = append(entries, scanorder.Entry{Name: entry.Name, Inode: entry.Ino})
+		pin, isRetained := fs.getLock(required.lockKey).PinCached(required.mode)
+		if isRetained {
+			pin.Unpin()
+		}
+		return isRetained && len(entries) < maxScanEntryCount
+	})
+	return entries
+}
+
+// recognizeOrder returns the first names to prefetch.
+func (p *scanPrefetcher) recognizeOrder(directory *node, scan *directoryScan) (names []string) {
+	entries := p.listEntries(directory)
 	p.mutex.Lock()
 	samples := scan.samples
 	p.mutex.Unlock()
