@@ -18,8 +18,8 @@ const (
 
 	// A resource is popular once popularReaderCount delegates have asked for it. Only such a one is read ahead.
 	popularReaderCount = 4
-	// A delegate that misses gets up to readAheadFactor resources for each that it has, out of maxReadAheadScan.
-	readAheadFactor, maxReadAheadScan = 3, 1024
+	// A delegate that misses gets up to readAheadFactor resources for each that it has. The search passes at most maxSkippedCount others.
+	readAheadFactor, maxSkippedCount = 3, 1024
 
 	// SpareLockCount is the number of unregistered locks that a worker may have beyond one for each of its resources.
 	SpareLockCount = 32
@@ -82,6 +82,8 @@ type Term struct {
 	imported Resource
 
 	variableBytes, namedFileCount, workerLockCount int
+	// These count the resources that are not open, and the popular ones.
+	recalledCount, popularCount int
 }
 
 // CountDelegates returns the number of delegates.
@@ -201,6 +203,9 @@ func (t *Term) HasFile(key peer.ResourceKey) bool {
 
 // IsFileRecalled reports whether any kind of the file of key is being returned. It changes the kind in key.
 func (t *Term) IsFileRecalled(key peer.ResourceKey) bool {
+	if t.recalledCount == 0 {
+		return false
+	}
 	for other := range key.ListKinds() {
 		if found := t.byKey[string(other)]; found != nil && found.State != Open {
 			return true
@@ -229,7 +234,9 @@ func (t *Term) Open(key peer.ResourceKey, sequence uint64) *Resource {
 
 // AddReader gives an open resource to a delegate that has asked for it.
 func (t *Term) AddReader(reader *Delegate, target *Resource) {
-	target.readerCount++
+	if target.readerCount++; target.readerCount == popularReaderCount {
+		t.popularCount++
+	}
 	t.addHolder(reader, target)
 }
 
@@ -247,15 +254,16 @@ func (t *Term) addHolder(holder *Delegate, target *Resource) {
 // Their number grows with what the delegate holds, so a node that reads a single file gets no other.
 // A delegate also misses a resource that is on its way to it. ReadAhead returns the number of resources that it has visited.
 func (t *Term) ReadAhead(reader *Delegate, missed *Resource, accept func(*Resource) bool) (visitCount int) {
-	if !reader.mayReadAhead {
+	if !reader.mayReadAhead || t.popularCount == 0 {
 		return 0
 	}
 	reader.mayReadAhead = false
 	limit := reader.heldCount + readAheadFactor*(reader.heldCount-1)
-	for visitCount < min(len(t.resources), maxReadAheadScan) && reader.heldCount < limit {
+	for skippedCount := 0; visitCount < len(t.resources) && skippedCount < maxSkippedCount && reader.heldCount < limit; {
 		visitCount++
 		next := t.resources[(missed.index+visitCount)%len(t.resources)]
 		if next.State != Open || next.readerCount < popularReaderCount || next.IsHeldBy(reader) {
+			skippedCount++
 			continue
 		}
 		if !accept(next) {
@@ -264,6 +272,15 @@ func (t *Term) ReadAhead(reader *Delegate, missed *Resource, accept func(*Resour
 		t.addHolder(reader, next)
 	}
 	return visitCount
+}
+
+// Recall moves a resource to state, unless it is in a later one. It reports whether the resource was open.
+func (t *Term) Recall(target *Resource, state State) (wasOpen bool) {
+	if wasOpen = target.State == Open; wasOpen {
+		t.recalledCount++
+	}
+	target.State = max(target.State, state)
+	return wasOpen
 }
 
 // Return takes a resource from a delegate if that holds it. It reports whether a wait for the holders may have ended.
@@ -281,6 +298,12 @@ func (t *Term) Return(holder *Delegate, target *Resource) (mayEndWait bool) {
 	t.resources[target.index], last.index = last, target.index
 	t.resources = slices.Delete(t.resources, lastIndex, lastIndex+1)
 	delete(t.byKey, target.key)
+	if target.State != Open {
+		t.recalledCount--
+	}
+	if target.readerCount >= popularReaderCount {
+		t.popularCount--
+	}
 	t.variableBytes -= len(target.key) + target.holders.countBytes()
 	if key := target.GetKey(); len(key.GetLeaf()) > 0 && !t.HasFile(key) {
 		t.namedFileCount--

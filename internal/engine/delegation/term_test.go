@@ -38,7 +38,7 @@ func TestRecallVisitsEachHolderAFewTimes(t *testing.T) {
 	for _, reader := range delegates {
 		target = readResource(&term, reader, 0, resource.Write)
 	}
-	target.State = Revoked
+	term.Recall(target, Revoked)
 	visitCount := 0
 	mayGrant := func() bool {
 		return term.MayGrant(target, 0, func(id view.MemberID) bool { visitCount++; return id <= demotedCount })

@@ -99,8 +99,7 @@ func (m *Master) wakeAllTerms() {
 // recall moves a resource to a later state, and tells its holders unless that has been done.
 // One whose link lacks credit returns its whole delegation later, which needs no record of what it has been told.
 func (m *Master) recall(cell arena.Cell, current *term, target *delegation.Resource, state delegation.State) {
-	wasOpen := target.State == delegation.Open
-	if target.State = max(target.State, state); !wasOpen {
+	if !current.Recall(target, state) {
 		return
 	}
 	message := peer.Recall{LockAddress: peer.LockAddress{Reference: m.GetReference(m.GetCopy(cell))}, Key: target.GetKey()}
