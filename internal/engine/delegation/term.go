@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
@@ -14,7 +15,7 @@ const (
 	// MinTermBytes is the heap memory of a term with one delegate.
 	MinTermBytes = termBytes + delegateBytes
 	// These are the heap memory of the records, without keys and holder sets.
-	termBytes, delegateBytes, resourceBytes = 512, 160, 192
+	termBytes, delegateBytes, resourceBytes = 640, 160, 88
 
 	// A resource is popular once popularReaderCount delegates have asked for it. Only such a one is read ahead.
 	popularReaderCount = 4
@@ -54,17 +55,19 @@ type Delegate struct {
 	mayReadAhead bool
 }
 
-// Resource is a resource that at least one delegate holds.
+// Resource is a resource that at least one delegate holds. A pointer to one is valid until its term gains or loses a resource.
+// It has no pointers itself, since a master may have a million.
 type Resource struct {
 	// Sequence is the number of each grant under the delegation.
 	Sequence uint64
 	State    State
 
-	key                             string
-	holders                         bitSet // by Delegate.index
-	index, holderCount, readerCount int
+	// The key is in Term.keys.
+	keyLength                       uint8
+	keyOffset                       int32
+	index, holderCount, readerCount int32
 	// blocker is the last holder that MayGrant has found in service. It has found none at checkedVersion minus 1.
-	blocker        int
+	blocker        int32
 	checkedVersion uint32
 }
 
@@ -72,16 +75,18 @@ type Resource struct {
 type Term struct {
 	// IsEnding keeps further resources from being delegated.
 	IsEnding bool
+	// isImported is set if the delegates are those of an earlier master. The only resource then stands for all.
+	isImported bool
 
 	delegates   []*Delegate // with nil at freeIndexes
 	freeIndexes []int
 	byMember    map[view.MemberID][]*Delegate
-	resources   []*Resource // roughly in the order of their first reads
-	byKey       map[string]*Resource
-	// imported stands for every resource. Its holders are the delegates of an earlier master.
-	imported Resource
+	resources   []Resource // roughly in the order of their first reads
+	indexes     map[resourceID]int32
+	holders     bitMatrix
+	keys        []byte
 
-	variableBytes, namedFileCount, workerLockCount int
+	keyBytes, namedFileCount, workerLockCount int
 	// These count the resources that are not open, and the popular ones.
 	recalledCount, popularCount int
 }
@@ -89,9 +94,9 @@ type Term struct {
 // CountDelegates returns the number of delegates.
 func (t *Term) CountDelegates() int { return len(t.delegates) - len(t.freeIndexes) }
 
-// CountBytes returns the term's heap memory.
+// CountBytes returns the term's heap memory, which follows its peak number of resources.
 func (t *Term) CountBytes() int {
-	return termBytes + len(t.delegates)*delegateBytes + len(t.resources)*resourceBytes + t.variableBytes + t.imported.holders.countBytes()
+	return termBytes + len(t.delegates)*delegateBytes + cap(t.resources)*resourceBytes + cap(t.keys) + t.holders.countBytes()
 }
 
 // CountWorkerLocks returns the most unregistered locks that the workers among the delegates may have.
@@ -130,7 +135,7 @@ func (t *Term) FindDelegate(member view.MemberID, lockID uint32) *Delegate {
 // AddDelegate adds a delegate without a resource.
 func (t *Term) AddDelegate(member view.MemberID, lockID uint32, isWorker bool) *Delegate {
 	if t.byMember == nil {
-		t.byMember, t.byKey = make(map[view.MemberID][]*Delegate), make(map[string]*Resource)
+		t.byMember, t.indexes = make(map[view.MemberID][]*Delegate), make(map[resourceID]int32)
 	}
 	if len(t.freeIndexes) == 0 {
 		t.freeIndexes, t.delegates = append(t.freeIndexes, len(t.delegates)), append(t.delegates, nil)
@@ -139,6 +144,7 @@ func (t *Term) AddDelegate(member view.MemberID, lockID uint32, isWorker bool) *
 	added := &Delegate{Member: member, LockID: lockID, IsWorker: isWorker, index: t.freeIndexes[last]}
 	t.delegates[added.index], t.freeIndexes = added, t.freeIndexes[:last]
 	t.byMember[member] = append(t.byMember[member], added)
+	t.holders.addColumn(added.index)
 	t.countLocks(added, SpareLockCount)
 	return added
 }
@@ -149,30 +155,30 @@ func (t *Term) countLocks(holder *Delegate, change int) {
 	}
 }
 
-// ImportDelegate adds a delegate of an earlier master, which may hold any resource, and ends the term.
+// ImportDelegate adds a delegate of an earlier master, which may hold any resource, to a term without other delegates.
 func (t *Term) ImportDelegate(member view.MemberID, lockID uint32) {
 	added := t.AddDelegate(member, lockID, false)
-	t.IsEnding, added.IsEnding, t.imported.State = true, true, Revoked
-	t.imported.holders.add(added.index)
-	t.imported.holderCount++
-	t.imported.checkedVersion = 0
+	if !t.isImported {
+		t.Recall(t.Open(nil, 0), Revoked)
+	}
+	t.IsEnding, t.isImported, added.IsEnding = true, true, true
+	t.addHolder(added, &t.resources[0])
 }
 
 // FindImported returns the Resource that stands for everything that an earlier master may have delegated, or nil.
 func (t *Term) FindImported() *Resource {
-	if t.imported.holderCount == 0 {
+	if !t.isImported || len(t.resources) == 0 {
 		return nil
 	}
-	return &t.imported
+	return &t.resources[0]
 }
 
 // RemoveDelegate returns all that a delegate holds, and visits at most every resource. It reports whether a wait may have ended.
 func (t *Term) RemoveDelegate(removed *Delegate) (mayEndWait bool) {
-	if t.imported.holders.contains(removed.index) {
-		mayEndWait = t.imported.removeHolder(removed)
-	}
 	for index := len(t.resources) - 1; removed.heldCount > 0; index-- {
-		mayEndWait = t.Return(removed, t.resources[index]) || mayEndWait
+		if target := &t.resources[index]; t.IsHolder(removed, target) {
+			mayEndWait = t.removeHolder(removed, target) || mayEndWait
+		}
 	}
 	t.countLocks(removed, -SpareLockCount)
 	t.delegates[removed.index], t.freeIndexes = nil, append(t.freeIndexes, removed.index)
@@ -185,51 +191,91 @@ func (t *Term) RemoveDelegate(removed *Delegate) (mayEndWait bool) {
 
 // Find returns the record of a resource if a delegate may hold it, or nil.
 func (t *Term) Find(key peer.ResourceKey) *Resource {
-	if imported := t.FindImported(); imported != nil {
-		return imported
+	if t.isImported || len(t.resources) == 0 {
+		return t.FindImported()
 	}
-	return t.byKey[string(key)]
+	return t.findID(computeID(key))
 }
 
-// HasFile reports whether any kind of the file of key is delegated. It changes the kind in key.
-func (t *Term) HasFile(key peer.ResourceKey) bool {
-	for other := range key.ListKinds() {
-		if t.byKey[string(other)] != nil {
+func (t *Term) findID(id resourceID) *Resource {
+	if index, isFound := t.indexes[id]; isFound {
+		return &t.resources[index]
+	}
+	return nil
+}
+
+// hasKind reports whether the file of id has a delegated resource in minState or a later one.
+func (t *Term) hasKind(id resourceID, minState State) bool {
+	for kind := range resource.Kind(resource.KindCount) {
+		if found := t.findID(id.withKind(kind)); found != nil && found.State >= minState {
 			return true
 		}
 	}
 	return false
 }
 
-// IsFileRecalled reports whether any kind of the file of key is being returned. It changes the kind in key.
+// HasFile reports whether any kind of the file of key is delegated.
+func (t *Term) HasFile(key peer.ResourceKey) bool { return t.hasKind(computeID(key), Open) }
+
+// IsFileRecalled reports whether any kind of the file of key is being returned.
 func (t *Term) IsFileRecalled(key peer.ResourceKey) bool {
-	if t.recalledCount == 0 {
-		return false
-	}
-	for other := range key.ListKinds() {
-		if found := t.byKey[string(other)]; found != nil && found.State != Open {
-			return true
-		}
-	}
-	return false
+	return t.recalledCount > 0 && t.hasKind(computeID(key), Returning)
+}
+
+// GetKey returns the key of a resource. It is valid as long as the pointer is.
+func (t *Term) GetKey(target *Resource) peer.ResourceKey {
+	return t.keys[target.keyOffset:][:target.keyLength]
 }
 
 // EachLeaf visits the leaf of each delegated resource.
 func (t *Term) EachLeaf(visit func(leaf []byte)) {
-	for _, listed := range t.resources {
-		visit(listed.GetKey().GetLeaf())
+	for index := range t.resources {
+		visit(t.GetKey(&t.resources[index]).GetLeaf())
 	}
 }
 
-// Open adds a resource that Find lacks. AddReader must follow. It changes the kind in key.
+// Open adds a resource that Find lacks. AddReader must follow.
 func (t *Term) Open(key peer.ResourceKey, sequence uint64) *Resource {
-	added := &Resource{Sequence: sequence, key: string(key), index: len(t.resources)}
-	if len(key.GetLeaf()) > 0 && !t.HasFile(key) {
+	id, index := computeID(key), int32(len(t.resources))
+	if len(key.GetLeaf()) > 0 && !t.hasKind(id, Open) {
 		t.namedFileCount++
 	}
-	t.resources, t.byKey[added.key] = append(t.resources, added), added
-	t.variableBytes += len(added.key)
-	return added
+	if len(t.keys) > 2*t.keyBytes {
+		t.compactKeys()
+	}
+	added := Resource{Sequence: sequence, index: index, keyOffset: int32(len(t.keys)), keyLength: uint8(len(key))}
+	t.resources, t.indexes[id] = append(t.resources, added), index
+	t.keys, t.keyBytes = append(t.keys, key...), t.keyBytes+len(key)
+	t.holders.addRow()
+	return &t.resources[index]
+}
+
+func (t *Term) compactKeys() {
+	keys := make([]byte, 0, t.keyBytes)
+	for index := range t.resources {
+		moved, offset := &t.resources[index], int32(len(keys))
+		keys, moved.keyOffset = append(keys, t.GetKey(moved)...), offset
+	}
+	t.keys = keys
+}
+
+func (t *Term) deleteResource(target *Resource) {
+	key, last := t.GetKey(target), t.resources[len(t.resources)-1]
+	if target.State != Open {
+		t.recalledCount--
+	}
+	if target.readerCount >= popularReaderCount {
+		t.popularCount--
+	}
+	t.holders.removeRow(int(target.index))
+	last.index = target.index
+	*target, t.indexes[computeID(t.GetKey(&last))] = last, last.index
+	id := computeID(key)
+	delete(t.indexes, id)
+	t.resources, t.keyBytes = t.resources[:len(t.resources)-1], t.keyBytes-len(key)
+	if len(key.GetLeaf()) > 0 && !t.hasKind(id, Open) {
+		t.namedFileCount--
+	}
 }
 
 // AddReader gives an open resource to a delegate that has asked for it.
@@ -241,19 +287,29 @@ func (t *Term) AddReader(reader *Delegate, target *Resource) {
 }
 
 func (t *Term) addHolder(holder *Delegate, target *Resource) {
-	t.variableBytes -= target.holders.countBytes()
-	target.holders.add(holder.index)
-	t.variableBytes += target.holders.countBytes()
+	t.holders.toggle(int(target.index), holder.index)
 	target.holderCount++
 	holder.heldCount++
 	holder.mayReadAhead = true
 	t.countLocks(holder, 1)
 }
 
-// ReadAhead gives a delegate the popular resources that were first read after missed, for as long as accept takes them.
-// Their number grows with what the delegate holds, so a node that reads a single file gets no other.
+func (t *Term) removeHolder(holder *Delegate, target *Resource) (mayEndWait bool) {
+	t.holders.toggle(int(target.index), holder.index)
+	target.holderCount--
+	holder.heldCount--
+	t.countLocks(holder, -1)
+	mayEndWait = target.State == Revoked && (target.holderCount == 0 || int(target.blocker) == holder.index)
+	if target.holderCount == 0 {
+		t.deleteResource(target)
+	}
+	return mayEndWait
+}
+
+// ReadAhead gives a delegate the popular resources that were first read after the one at missedIndex, for as long as accept
+// takes them. Their number grows with what the delegate holds, so a node that reads a single file gets no other.
 // A delegate also misses a resource that is on its way to it. ReadAhead returns the number of resources that it has visited.
-func (t *Term) ReadAhead(reader *Delegate, missed *Resource, accept func(*Resource) bool) (visitCount int) {
+func (t *Term) ReadAhead(reader *Delegate, missedIndex int, accept func(*Resource) bool) (visitCount int) {
 	if !reader.mayReadAhead || t.popularCount == 0 {
 		return 0
 	}
@@ -261,8 +317,8 @@ func (t *Term) ReadAhead(reader *Delegate, missed *Resource, accept func(*Resour
 	limit := reader.heldCount + readAheadFactor*(reader.heldCount-1)
 	for skippedCount := 0; visitCount < len(t.resources) && skippedCount < maxSkippedCount && reader.heldCount < limit; {
 		visitCount++
-		next := t.resources[(missed.index+visitCount)%len(t.resources)]
-		if next.State != Open || next.readerCount < popularReaderCount || next.IsHeldBy(reader) {
+		next := &t.resources[(missedIndex+visitCount)%len(t.resources)]
+		if next.State != Open || next.readerCount < popularReaderCount || t.IsHolder(reader, next) {
 			skippedCount++
 			continue
 		}
@@ -285,43 +341,21 @@ func (t *Term) Recall(target *Resource, state State) (wasOpen bool) {
 
 // Return takes a resource from a delegate if that holds it. It reports whether a wait for the holders may have ended.
 func (t *Term) Return(holder *Delegate, target *Resource) (mayEndWait bool) {
-	if !target.IsHeldBy(holder) || target == &t.imported {
-		return false
-	}
-	holder.heldCount--
-	t.countLocks(holder, -1)
-	if mayEndWait = target.removeHolder(holder); target.holderCount > 0 {
-		return mayEndWait
-	}
-	lastIndex := len(t.resources) - 1
-	last := t.resources[lastIndex]
-	t.resources[target.index], last.index = last, target.index
-	t.resources = slices.Delete(t.resources, lastIndex, lastIndex+1)
-	delete(t.byKey, target.key)
-	if target.State != Open {
-		t.recalledCount--
-	}
-	if target.readerCount >= popularReaderCount {
-		t.popularCount--
-	}
-	t.variableBytes -= len(target.key) + target.holders.countBytes()
-	if key := target.GetKey(); len(key.GetLeaf()) > 0 && !t.HasFile(key) {
-		t.namedFileCount--
-	}
-	return mayEndWait
+	return !t.isImported && t.IsHolder(holder, target) && t.removeHolder(holder, target)
 }
 
-func (r *Resource) removeHolder(holder *Delegate) (mayEndWait bool) {
-	r.holders.remove(holder.index)
-	r.holderCount--
-	return r.State == Revoked && (r.holderCount == 0 || r.blocker == holder.index)
+// IsHolder reports whether a delegate may have unregistered locks on a resource.
+func (t *Term) IsHolder(holder *Delegate, target *Resource) bool {
+	return t.holders.contains(int(target.index), holder.index)
 }
 
 // ListHolders returns the delegates that hold a resource.
-func (t *Term) ListHolders(target *Resource) iter.Seq[*Delegate] {
+func (t *Term) ListHolders(target *Resource) iter.Seq[*Delegate] { return t.listHoldersFrom(target, 0) }
+
+func (t *Term) listHoldersFrom(target *Resource, firstIndex int) iter.Seq[*Delegate] {
 	return func(yield func(*Delegate) bool) {
-		for index := target.holders.findNext(0); index >= 0 && yield(t.delegates[index]); {
-			index = target.holders.findNext(index + 1)
+		for index := t.holders.findNext(int(target.index), firstIndex); index >= 0 && yield(t.delegates[index]); {
+			index = t.holders.findNext(int(target.index), index+1)
 		}
 	}
 }
@@ -332,10 +366,10 @@ func (t *Term) MayGrant(target *Resource, version uint32, isDemoted func(view.Me
 	if target.checkedVersion == version+1 {
 		return false
 	}
-	for _, firstIndex := range [...]int{target.blocker, 0} {
-		for index := target.holders.findNext(firstIndex); index >= 0; index = target.holders.findNext(index + 1) {
-			if !isDemoted(t.delegates[index].Member) {
-				target.blocker = index
+	for _, firstIndex := range [...]int{int(target.blocker), 0} {
+		for holder := range t.listHoldersFrom(target, firstIndex) {
+			if !isDemoted(holder.Member) {
+				target.blocker = int32(holder.index)
 				return true
 			}
 		}
@@ -344,11 +378,8 @@ func (t *Term) MayGrant(target *Resource, version uint32, isDemoted func(view.Me
 	return false
 }
 
-// GetKey returns a copy of the resource's key.
-func (r *Resource) GetKey() peer.ResourceKey { return peer.ResourceKey(r.key) }
+// GetIndex returns the resource's position in its term. It changes only when the term loses a resource.
+func (r *Resource) GetIndex() int { return int(r.index) }
 
 // CountHolders returns the number of delegates that hold the resource.
-func (r *Resource) CountHolders() int { return r.holderCount }
-
-// IsHeldBy reports whether a delegate may have unregistered locks on the resource.
-func (r *Resource) IsHeldBy(holder *Delegate) bool { return r.holders.contains(holder.index) }
+func (r *Resource) CountHolders() int { return int(r.holderCount) }

@@ -1,8 +1,11 @@
 package delegation
 
 import (
+	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
@@ -74,7 +77,7 @@ func TestReadAheadGrowsAndSkipsUnpopularResources(t *testing.T) {
 	var counts []int
 	for index := 1; index < 10; index += 2 {
 		count := 0
-		term.ReadAhead(reader, readResource(&term, reader, index, resource.Write), func(*Resource) bool { count++; return true })
+		term.ReadAhead(reader, readResource(&term, reader, index, resource.Write).GetIndex(), func(*Resource) bool { count++; return true })
 		counts = append(counts, count)
 	}
 	if expected := []int{0, 3, 15, 63, 19}; !slices.Equal(counts, expected) {
@@ -82,10 +85,9 @@ func TestReadAheadGrowsAndSkipsUnpopularResources(t *testing.T) {
 	}
 }
 
-func TestTermReturnsItsMemory(t *testing.T) {
+func TestTermCountsItsFilesAndLocks(t *testing.T) {
 	var term Term
 	delegates := addDelegates(&term, 200)
-	emptyBytes := term.CountBytes()
 	for index, reader := range delegates {
 		readResource(&term, reader, index%10, resource.Write)
 		readResource(&term, reader, index%10, resource.Meta)
@@ -96,7 +98,36 @@ func TestTermReturnsItsMemory(t *testing.T) {
 	for _, removed := range delegates {
 		term.RemoveDelegate(removed)
 	}
-	if term.CountBytes() != emptyBytes || term.CountNamedFiles()+term.CountWorkerLocks()+term.CountDelegates() != 0 {
-		t.Errorf("%d bytes remain, expected %d: %+v", term.CountBytes(), emptyBytes, term)
+	if term.CountResources()+term.keyBytes+term.popularCount+term.CountNamedFiles()+term.CountWorkerLocks()+term.CountDelegates() != 0 {
+		t.Errorf("the term is %+v, expected an empty one", term)
+	}
+}
+
+func TestTermMatchesAMapOfHolders(t *testing.T) {
+	var term Term
+	random, expected := rand.New(rand.NewPCG(1, 1)), make(map[string][]*Delegate)
+	delegates := addDelegates(&term, 1)
+	for step := range 20_000 {
+		if step%100 == 0 {
+			delegates = append(delegates, term.AddDelegate(view.MemberID(len(delegates)+1), 1, false))
+		}
+		leaf := strings.Repeat("x", 1+random.IntN(40)) // on both sides of the length that is hashed
+		key := peer.AppendResourceKey(nil, resource.File{Leaf: []byte(leaf)}, resource.Kind(random.IntN(resource.KindCount)))
+		target, holders := term.Find(key), expected[string(key)]
+		if target == nil {
+			target = term.Open(key, 1)
+		}
+		if !slices.Equal(slices.Collect(term.ListHolders(target)), holders) || !bytes.Equal(term.GetKey(target), key) {
+			t.Fatalf("step %d: %q has the key %q and %d holders, expected %d", step, key, term.GetKey(target), target.CountHolders(), len(holders))
+		}
+		if reader := delegates[random.IntN(len(delegates))]; len(holders) == 0 || random.IntN(3) == 0 && !slices.Contains(holders, reader) {
+			term.AddReader(reader, target)
+			holders = append(holders, reader)
+			slices.SortFunc(holders, func(first, second *Delegate) int { return first.index - second.index })
+		} else {
+			term.Return(holders[0], target)
+			holders = holders[1:]
+		}
+		expected[string(key)] = holders
 	}
 }

@@ -193,7 +193,7 @@ func (m *Master) delegateResources(cell arena.Cell, current *term, reader *deleg
 		!m.canDelegate(cell, groupCopy) {
 		return
 	}
-	var missed *delegation.Resource
+	missedIndex := -1
 	state.resources = state.resources[:0]
 	for kind := range resource.Kind(resource.KindCount) {
 		if kinds>>kind&1 == 0 {
@@ -206,14 +206,14 @@ func (m *Master) delegateResources(cell arena.Cell, current *term, reader *deleg
 		if target == nil || target.State != delegation.Open {
 			continue
 		}
-		if missed = target; !target.IsHeldBy(reader) {
+		if missedIndex = target.GetIndex(); !current.IsHolder(reader, target) {
 			current.AddReader(reader, target)
 			state.resources = state.resources.Append(m.buildResourceKey(file, kind), target.Sequence)
 		}
 	}
 	class, readBytes := network.Reply, len(state.resources)
-	if missed != nil && m.Network.HasCredit(reader.Member, network.Bulk) {
-		m.readAhead(current, reader, missed)
+	if missedIndex >= 0 && m.Network.HasCredit(reader.Member, network.Bulk) {
+		m.readAhead(current, reader, missedIndex)
 	}
 	if len(state.resources) == 0 {
 		return
@@ -232,13 +232,13 @@ func (m *Master) canOpen(current *term, address locktable.Address) bool {
 		!current.IsFileRecalled(m.buildResourceKey(address.File, address.Kind))
 }
 
-func (m *Master) readAhead(current *term, reader *delegation.Delegate, missed *delegation.Resource) {
+func (m *Master) readAhead(current *term, reader *delegation.Delegate, missedIndex int) {
 	state, limitBytes := &m.delegations, min(maxReadAheadBytes, m.Network.GetCreditLimit(reader.Member, network.Bulk))
-	m.Cells.AddWork(current.ReadAhead(reader, missed, func(next *delegation.Resource) bool {
+	m.Cells.AddWork(current.ReadAhead(reader, missedIndex, func(next *delegation.Resource) bool {
 		if len(state.resources) >= limitBytes {
 			return false
 		}
-		state.resources = state.resources.Append(next.GetKey(), next.Sequence)
+		state.resources = state.resources.Append(current.GetKey(next), next.Sequence)
 		return true
 	}))
 }

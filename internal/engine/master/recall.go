@@ -102,7 +102,7 @@ func (m *Master) recall(cell arena.Cell, current *term, target *delegation.Resou
 	if !current.Recall(target, state) {
 		return
 	}
-	message := peer.Recall{LockAddress: peer.LockAddress{Reference: m.GetReference(m.GetCopy(cell))}, Key: target.GetKey()}
+	message := peer.Recall{LockAddress: peer.LockAddress{Reference: m.GetReference(m.GetCopy(cell))}, Key: current.GetKey(target)}
 	m.Cells.AddWork(target.CountHolders())
 	for holder := range current.ListHolders(target) {
 		if !m.Network.HasCredit(holder.Member, network.Notice) {
@@ -185,5 +185,7 @@ func (m *Master) handleRecalled(sender view.MemberID, message peer.Recalled) {
 // holdsDelegation reports whether member may have unregistered locks on a resource.
 func (m *Master) holdsDelegation(current *term, member view.MemberID, file resource.File, kind resource.Kind) bool {
 	target := current.Find(m.buildResourceKey(file, kind))
-	return target != nil && slices.ContainsFunc(current.ListDelegatesOf(member), target.IsHeldBy)
+	return target != nil && slices.ContainsFunc(current.ListDelegatesOf(member), func(holder *delegation.Delegate) bool {
+		return current.IsHolder(holder, target)
+	})
 }

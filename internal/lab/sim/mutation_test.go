@@ -180,7 +180,7 @@ var delegationMutations = []mutation{
 	{"suspended delegate grants nothing", "requester/delegation.go", " || !r.CanServe()", ""},
 	{"registration precedes the return", "requester/delegation.go", "held.lockCount > 0 && location.has(needsUpdates):", "false:"},
 	{"refused registration voids a return", "master/recall.go", "holder.RefusalCount != message.RefusalCount", "false"},
-	{"new master waits for old delegates", "delegation/term.go", "imported != nil {", "false {"},
+	{"new master waits for old delegates", "delegation/term.go", "t.isImported || len(t.resources) == 0 {\n\t\treturn t.FindImported()", "len(t.resources) == 0 {\n\t\treturn nil"},
 	{"master shares a delegated resource's number", "master/recall.go", "answer.SharedSequences[index] =", "_, _ = index,"},
 	{"reader passes only demoted delegates", "master/recall.go", "!m.mayDelegateGrant(current, target)", "true"},
 }

@@ -17,18 +17,7 @@ func AppendResourceKey(buffer []byte, file resource.File, kind resource.Kind) Re
 }
 
 // GetLeaf returns the part of the key that is the file's leaf.
-func (k ResourceKey) GetLeaf() []byte { return k[resourceKeyLeafOffset:] }
-
-// ListKinds changes k to the key of each kind of its file in turn.
-func (k ResourceKey) ListKinds() iter.Seq[ResourceKey] {
-	return func(yield func(ResourceKey) bool) {
-		for kind := range uint8(resource.KindCount) {
-			if k[0] = kind; !yield(k) {
-				return
-			}
-		}
-	}
-}
+func (k ResourceKey) GetLeaf() []byte { return k[min(resourceKeyLeafOffset, len(k)):] }
 
 // DelegationRequest follows the request for a delegation lock, and asks for the resources whose grant has earned the offer.
 type DelegationRequest struct {
