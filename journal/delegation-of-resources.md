@@ -50,7 +50,21 @@ With daemons, on a machine with a load average above 100, so that only shares ar
 
 **The price** is in the last three rows: the first read of a file that fewer than four nodes read now goes to the master.
 
+Saturation pays most. `bench --nodes 4 --resources 250000 --rate 0 --names mixed`, alternately on 3 shared cores, in thousands of operations for each CPU second:
+
+| | Four runs |
+|---|---|
+| Whole groups, with `--allow-delegation` | 295, 390, 446, 412 |
+| Single resources | 258, 256, 250, 287; later 284, 330, 293, 298 |
+| Without `--allow-delegation`, beside the later four | 343, 325, 460, 331 |
+
+In the policy simulator at that load, the maps' cache misses add 15% to the time. At the studio's own rate on 16 nodes, packets for each grant
+fall from 1.69 to 1.65, and acquires slower than a lookup from 0.61% to 0.20%.
+
 ## What failed
+
+Two guesses did not explain the saturation figure. Opening no resource after five recalls in 2 s changed nothing, and was dropped.
+Records without pointers changed little, and were kept for the garbage collector's sake.
 
 The first version delegated a file's kinds independently. A parked request for two kinds then recalled one while a parked reader had the other
 delegated again, without end. `TestSeedsWithDelegation` found it in 2 of 1,000 seeds. That test is new, because the other runs had only a tenth

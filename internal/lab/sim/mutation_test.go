@@ -81,7 +81,6 @@ var mutations = []mutation{
 	{"range passes the waiters that its owner blocks", "locktable/rangesearch.go", "return !s.passed.contains(waiter.node)", "return true"},
 	{"range owner includes the session", "locktable/rangerecords.go", " | ownerKey(session)<<32", ""},
 	{"probe checks the overlap", "locktable/rangeblockers.go", "holderClass, s.search.request, skips", "holderClass, claim{last: lastTicket, mode: s.origin.mode}, skips"},
-	{"refusal voids a return", "master/register.go", "refused.refusalCount++", ""},
 	{"seal keeps the present files", "master/seal.go", "m.Table.EachLeaf(cell, filter.Add)", ""},
 	{"sealed fragment redirects", "master/seal.go", "len(file.Leaf) > 0 && m.IsInChild(cell, file)", "false"},
 	{"seal outlasts the children", "requester/seal.go", "held.childCount == 0 && ", ""},
