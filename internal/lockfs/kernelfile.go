@@ -29,8 +29,8 @@ func (fs *fileSystem) openKernelFile(from caller, target *node) int {
 
 func (fs *fileSystem) openKernelFileAsRoot(target *node) int {
 	opened := make(chan int)
-	// The calling thread may have the credentials of a program.
-	go fs.runOwnRequests(nil, func() { opened <- fs.openByNodeID(target) })
+	// The calling thread may have the credentials of a program, and no other goroutine may get the new working directory.
+	go runOnPrivateThread(func() { fs.runOwnRequests(nil, func() { opened <- fs.openByNodeID(target) }) })
 	return fs.keepIfTarget(<-opened, target)
 }
 
