@@ -283,7 +283,7 @@ func (d *Daemon) openResources() (err error) {
 		d.logger.Warn("the previous daemon's locks stay until it is fenced", "error", err)
 	}
 	d.loadInheritedSessions()
-	d.numberGate.isClosed = d.config.IsNodeAutomatic && !d.expectsResumptions()
+	d.numberGate = numberGate{isClosed: d.config.IsNodeAutomatic, isResuming: d.expectsResumptions()}
 	d.keepCapForReplay()
 	d.readDrainRecord()
 	serveMetrics, err := d.listenForMetrics(d.expectsResumptions())

@@ -8,11 +8,12 @@ import (
 )
 
 // A client learns the node's number once, from its welcome. So a worker with node = "auto" holds new connections until it
-// has joined. The exception is a daemon whose predecessor's clients wait: it keeps its number if it becomes the successor.
+// has joined. The exception is a daemon whose predecessor's clients wait: it keeps its stored number if it becomes the successor.
 
 // numberGate is guarded by Daemon.mutex.
 type numberGate struct {
-	isClosed bool
+	// isClosed is set until the first view. The clients that isResuming expects are never refused.
+	isClosed, isResuming bool
 	// descriptors has the connections that wait.
 	descriptors []int
 	// announcedNode is the number that clients have learned before the join, or zero.
@@ -30,14 +31,14 @@ func (d *Daemon) getNode() uint32 {
 func (d *Daemon) acceptClient(descriptor int) {
 	gate := &d.numberGate
 	switch {
-	case !gate.isClosed:
+	case !gate.isClosed || gate.isResuming && d.getNode() != 0:
 		if d.attachClient(descriptor); d.view == nil && gate.announcedNode == 0 {
 			gate.announcedNode = d.getNode()
 		}
 	case len(gate.descriptors) >= d.config.Socket.MaxConnections:
 		eventloop.CloseDescriptor(descriptor)
 	default:
-		if gate.descriptors = append(gate.descriptors, descriptor); len(gate.descriptors) == 1 {
+		if gate.descriptors = append(gate.descriptors, descriptor); len(gate.descriptors) == 1 && !gate.isResuming {
 			d.goroutines.Go(d.refuseHeldClients)
 		}
 	}
