@@ -33,7 +33,7 @@ check_installation() {
 	# systemd-analyze only warns about an unknown key, so any output is a failure.
 	install -D /dev/null "$root/bin/sh" # ExecReload names it.
 	printf '[Unit]\n' >"$root/lib/systemd/system/sysinit.target"
-	warnings=$(systemd-analyze verify --root "$root" --man=no loftlock{,-shutdown,-shutdown@shows}.service 2>&1) ||
+	warnings=$(systemd-analyze verify --root "$root" --man=no loftlock{,-preemption,-shutdown,-shutdown@shows}.service 2>&1) ||
 		warnings+=" (failed)"
 	echo -n "$warnings"
 	[[ -z $warnings ]]

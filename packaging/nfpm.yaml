@@ -33,6 +33,7 @@ contents:
   - {src: "${STAGE}/loftlock-lab", dst: /usr/lib/loftlock/loftlock-lab, expand: true}
   - {dst: /etc/loftlock, type: dir}
   - {src: packaging/prometheus/alerts.yml, dst: /usr/share/loftlock/prometheus/}
+  - {src: packaging/cloud/*, dst: /usr/share/loftlock/cloud/}
   - {src: README.md, dst: /usr/share/doc/loftlock/}
   - {src: CHANGELOG.md, dst: /usr/share/doc/loftlock/}
   - {src: docs/*, dst: /usr/share/doc/loftlock/docs/}
@@ -50,6 +51,7 @@ contents:
   # rpm removes only the directories that a package lists.
   - {packager: rpm, dst: /usr/lib/loftlock, type: dir}
   - {packager: rpm, dst: /usr/share/loftlock, type: dir}
+  - {packager: rpm, dst: /usr/share/loftlock/cloud, type: dir}
   - {packager: rpm, dst: /usr/share/loftlock/prometheus, type: dir}
   - {packager: rpm, dst: /usr/share/doc/loftlock, type: dir}
   - {packager: rpm, dst: /usr/share/doc/loftlock/docs, type: dir}

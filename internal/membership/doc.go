@@ -25,6 +25,9 @@
 //   - A member waits for that call before it asks the voters: 12 to 24 s
 //   - restart_timeout is extended: By 18 s
 //
+// The size includes the workers, except for the spacing of the servers' changes. A worker's number is no hint, and it
+// starts without delay. A change that concerns only workers has a rate limit of its own; see workerPlanner.
+//
 // After an election, members that have not been called when their leases end are suspended until they are. The
 // coordinator keeps one connection for each member; others are closed after 18 to 36 s without traffic, except
 // between voters. An address without a connection is forgotten after as long again. A node starts to probe at most 48

@@ -61,8 +61,8 @@ func findOwnNumber(c *coordinator, request *Message) uint32 {
 		if worker.Address == joiner.Address {
 			return worker.Stage == replicated.StageAlive || !c.getFenceScope(worker).Spares(joiner)
 		}
-		return worker.Node == joiner.Node && getHost(worker.Address) == getHost(joiner.Address) &&
-			(slices.Contains(request.Join.Replaceable, worker.Incarnation) || slices.Contains(request.Join.Stopped, worker.Incarnation))
+		isEarlier := slices.Contains(request.Join.Replaceable, worker.Incarnation) || slices.Contains(request.Join.Stopped, worker.Incarnation)
+		return isEarlier && getHost(worker.Address) == getHost(joiner.Address)
 	})
 	if previous == nil {
 		return 0

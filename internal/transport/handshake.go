@@ -54,6 +54,9 @@ func (t *Transport) runHandshake(ctx context.Context, settings handshake) (*Conn
 	}
 	if err != nil {
 		_ = socket.Close()
+		if strings.Contains(err.Error(), "application protocol") { // crypto/tls has no exported error for either side.
+			err = fmt.Errorf("the peer's release has another peer protocol version, so upgrade all daemons together: %w", err)
+		}
 		return nil, "", fmt.Errorf("TLS handshake for peer protocol versions %d to %d: %w", minVersion, maxVersion, err)
 	}
 	ciphertext.phase = socket

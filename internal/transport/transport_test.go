@@ -63,8 +63,8 @@ func TestDialErrors(t *testing.T) {
 	if _, err := wrongKeyPeer.Dial(t.Context(), address, ChannelAdmin); !errors.Is(err, ErrWrongKey) {
 		t.Errorf("Dial with another key = %v", err)
 	}
-	if _, err := client.Dial(t.Context(), address, ChannelMembership); err == nil {
-		t.Error("Dial of a channel that is not served succeeded")
+	if _, err := client.Dial(t.Context(), address, ChannelMembership); err == nil || !strings.Contains(err.Error(), "peer protocol version, so upgrade") {
+		t.Errorf("Dial with a protocol that the peer lacks = %v", err)
 	}
 	server.Close()
 	if _, err := client.Dial(t.Context(), address, ChannelAdmin); !errors.Is(err, syscall.ECONNREFUSED) {
