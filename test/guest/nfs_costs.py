@@ -33,7 +33,13 @@ WRITE_SCRIPTS = {
 
 
 def prepare_files(root: Path) -> None:
-    for name in ("frames", "assets", "output", "trusted", *(f"search/{index}" for index in range(4))):
+    for name in (
+        "frames",
+        "assets",
+        "output",
+        "trusted",
+        *(f"search/{index}" for index in range(4)),
+    ):
         (root / name).mkdir(parents=True)
     (root / "output").chmod(0o777)
     (root / "trusted").chmod(0o777)
@@ -46,15 +52,29 @@ def prepare_files(root: Path) -> None:
 
 
 def read_request_counts(nfs_mountpoint: str) -> collections.Counter[str]:
-    section = Path("/proc/self/mountstats").read_text().split(f" mounted on {nfs_mountpoint} ")[1]
+    section = (
+        Path("/proc/self/mountstats")
+        .read_text()
+        .split(f" mounted on {nfs_mountpoint} ")[1]
+    )
     operations = section.split("\ndevice ")[0].split("per-op statistics")[1]
-    counts = {name: int(count) for name, count in re.findall(r"(\w+): (\d+)", operations)}
-    return collections.Counter({name: count for name, count in counts.items() if name not in PERIODIC_REQUESTS})
+    counts = {
+        name: int(count) for name, count in re.findall(r"(\w+): (\d+)", operations)
+    }
+    return collections.Counter(
+        {name: count for name, count in counts.items() if name not in PERIODIC_REQUESTS}
+    )
 
 
 def measure_script(label: str, script: str, directory: str, nfs_mountpoint: str) -> int:
     previous_counts = read_request_counts(nfs_mountpoint)
-    subprocess.run(["sh", "-ec", f"cd {directory}; {script}"], user=USER_ID, group=USER_ID, extra_groups=[], check=True)
+    subprocess.run(
+        ["sh", "-ec", f"cd {directory}; {script}"],
+        user=USER_ID,
+        group=USER_ID,
+        extra_groups=[],
+        check=True,
+    )
     counts = read_request_counts(nfs_mountpoint) - previous_counts
     print(f"{label}: {counts.total()} {dict(counts.most_common(5))}", flush=True)
     return counts.total()
@@ -62,17 +82,27 @@ def measure_script(label: str, script: str, directory: str, nfs_mountpoint: str)
 
 def measure_all(nfs_mountpoint: str, mountpoint: str) -> bool:
     """Return whether the repeated reads through the mount have stayed within their limit."""
-    directories = {"plain": f"{nfs_mountpoint}/costs/plain", "mount": f"{mountpoint}/costs/mount"}
+    directories = {
+        "plain": f"{nfs_mountpoint}/costs/plain",
+        "mount": f"{mountpoint}/costs/mount",
+    }
     for name, script in (READ_SCRIPTS | WRITE_SCRIPTS).items():
         for target, directory in directories.items():
-            measure_script(f"{name}, first, {target}", script, directory, nfs_mountpoint)
+            measure_script(
+                f"{name}, first, {target}", script, directory, nfs_mountpoint
+            )
     time.sleep(REPETITION_DELAY_SECONDS)
     is_within_limit = True
     for name, script in READ_SCRIPTS.items():
         for target, directory in directories.items():
             start_time = time.monotonic()
-            count = measure_script(f"{name}, repeated, {target}", script, directory, nfs_mountpoint)
-            is_within_limit &= target == "plain" or count <= MAX_REPEATED_COUNT + time.monotonic() - start_time
+            count = measure_script(
+                f"{name}, repeated, {target}", script, directory, nfs_mountpoint
+            )
+            is_within_limit &= (
+                target == "plain"
+                or count <= MAX_REPEATED_COUNT + time.monotonic() - start_time
+            )
     return is_within_limit
 
 
@@ -90,7 +120,9 @@ def check_trusted_files(first: str, second: str) -> None:
         test "$(stat -c %a,%s protected) $(cat replaced) $(echo *)" = "0,6 other extended protected replaced"
         if cat protected 2> /dev/null; then exit 1; fi
     """
-    subprocess.run(["sh", "-ec", script], user=USER_ID, group=USER_ID, extra_groups=[], check=True)
+    subprocess.run(
+        ["sh", "-ec", script], user=USER_ID, group=USER_ID, extra_groups=[], check=True
+    )
 
 
 if __name__ == "__main__":
