@@ -162,6 +162,9 @@ func (m *member) expireWorkerCapacity() {
 	}
 }
 
+// HasDemotedWorkers reports whether a worker of the view is demoted.
+func (n *Network) HasDemotedWorkers() bool { return n.demotedWorkerCount > 0 }
+
 // IsWorker reports whether id is a worker of the view.
 func (n *Network) IsWorker(id view.MemberID) bool {
 	found := n.findMember(id)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 )
@@ -74,13 +75,21 @@ func (r *Rebalancer) canAwaitSilentMembers() bool {
 // CanHandOver reports whether HandOver has work.
 func (r *Rebalancer) CanHandOver() bool { return r.handover.isScanning && r.hasMigrationCapacity() }
 
+// mustHandOver also holds for a group of the node's own shards while a worker is demoted. Without its directory entry, its
+// rebuild would need the reports of all workers, and the replay would wait for that one's fence.
+func (r *Rebalancer) mustHandOver(cell arena.Cell) bool {
+	groupCopy := r.master.GetCopy(cell)
+	return r.master.HasUniqueState(cell) ||
+		r.Network.HasDemotedWorkers() && groupCopy.CellCount > 0 && r.GetDirectory(r.master.GetReference(groupCopy).Hash) == r.Self
+}
+
 // HandOver visits groups while the work budget lasts.
 func (r *Rebalancer) HandOver() {
 	for state := &r.handover; r.CanHandOver() && r.Cells.HasWorkBudget(); {
 		groups, isLast := r.Groups.ListNext(&state.scan, store.PartCopy)
 		for _, groupCell := range groups {
 			cell := r.Groups.Get(groupCell).Copy
-			if cell == 0 || !r.master.HasUniqueState(cell) {
+			if cell == 0 || !r.mustHandOver(cell) {
 				continue
 			}
 			bytes := r.master.CountBytes(r.master.GetCopy(cell))

@@ -23,7 +23,7 @@ var demotionMutations = []mutation{
 	{"three members", "demotion.go", " || len(d.Members) < minDemotionMemberCount", ""},
 	{"reserved epochs", "demotion.go", "+reservedEpochCount", ""},
 	{"only silent rack", "demotion.go", "if !isInOneRack {", "if !isInOneRack && false {"},
-	{"unstable member owns no shards", "demotion.go", "member.IsUnstable() && hasStableOwner", "false && hasStableOwner"},
+	{"unstable member owns no shards", "demotion.go", "isUnsuitable(member) && hasStableOwner", "false && hasStableOwner"},
 }
 
 var failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: \w+`)
