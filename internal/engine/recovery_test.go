@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/experiment"
@@ -127,5 +128,43 @@ func TestAwaitedGroupsAreRebuiltAheadOfThePacedRest(t *testing.T) {
 	}
 	if c.advanceTime(6 * time.Second); c.engines[0].GetLoadReport().RecoveringCount != 0 {
 		t.Errorf("%d groups have no master after 6 s", c.engines[0].GetLoadReport().RecoveringCount)
+	}
+}
+
+func TestRoundsOfIdleClusterConnectFewPairs(t *testing.T) {
+	const nodeCount, maxPeerCount = 64, 2 * 8
+	c := newShardedTestCluster(t, nodeCount, nodeCount, 16<<20, placement.Options{})
+	linkCount := 0
+	for _, e := range c.engines {
+		if count := e.recovery.CountRecovering(); count != 0 {
+			t.Fatalf("node %d has %d incomplete shards", e.node.Self, count)
+		}
+		for _, member := range c.view.Members {
+			if member.ID != e.node.Self && e.node.Network.HasRecentFrame(member.ID, time.Hour) {
+				linkCount++
+			}
+		}
+	}
+	if linkCount > nodeCount*maxPeerCount {
+		t.Errorf("the nodes have used %d links, expected at most %d for each of %d", linkCount, maxPeerCount, nodeCount)
+	}
+}
+
+func TestRoundDoesNotWaitForSilentRelay(t *testing.T) {
+	const nodeCount = 16
+	c := newTestCluster(t, nodeCount, 16<<20, placement.Options{})
+	c.advanceTime(time.Minute) // no link is in use any more
+	c.view.Epoch, c.view.Shards = 2, []view.Shard{{Owner: 1, Epoch: 2}}
+	c.stalled = c.engines[1]
+	c.applyView()
+	for range 8 {
+		c.advanceTime(time.Second / 4)
+	}
+	// The members behind the relay have reported, so its removal completes the shard without another request.
+	c.view.Epoch, c.view.Members = 3, slices.Delete(slices.Clone(c.view.Members), 1, 2)
+	next := c.view
+	c.engines[0].ApplyView(&next)
+	if count := c.engines[0].directory.CountRecovering(); count != 0 {
+		t.Errorf("the directory has %d incomplete shards after the removal of the relay", count)
 	}
 }
