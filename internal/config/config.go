@@ -141,7 +141,10 @@ func (f *Fence) GetConfig() fence.Config {
 
 // GetFenceTarget returns the node as the target of fence programs, without an incarnation.
 func (c *Config) GetFenceTarget() fence.Target {
-	return fence.Target{Node: c.Node, Name: c.Name, Address: c.Address, MachineID: c.Fence.getMachineID()}
+	return fence.Target{
+		Node: c.Node, Name: c.Name, Address: c.Address, MachineID: c.Fence.getMachineID(),
+		IsNodeAutomatic: c.IsNodeAutomatic,
+	}
 }
 
 // Metrics configures the Prometheus endpoint.

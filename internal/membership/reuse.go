@@ -3,6 +3,7 @@ package membership
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
@@ -22,14 +23,19 @@ func (c *coordinator) getFenceScope(member *replicated.Record) fence.Scope {
 // findReuseWaitCondition returns why the fence of another node of s could stop the sender of join, or "".
 func (c *coordinator) findReuseWaitCondition(s *replicated.State, join *pendingJoin) string {
 	joiner := join.getFenceTarget()
+	host := joiner.Address[:max(0, strings.LastIndexByte(joiner.Address, ':')+1)]
 	var namesakes []*replicated.Record
 	for member := range s.AllRecords() {
-		if (fence.Scope{Name: member.Name, Address: member.Address, MachineID: member.Fence.MachineID}).FindSharedIdentifier(joiner) == "" {
+		if !strings.HasPrefix(member.Address, host) && !strings.EqualFold(member.Name, joiner.Name) &&
+			(joiner.MachineID == "" || member.Fence.MachineID != joiner.MachineID) {
 			continue
 		}
 		switch identifier := c.getFenceScope(member).FindSharedIdentifier(joiner); {
 		case member.Address == joiner.Address && member.Stage == replicated.StageAlive:
 			return fmt.Sprintf("address %s belongs to node %d, which has not been declared dead", joiner.Address, member.Node)
+		case (member.Fence.UsesName || join.Join.Fence.UsesName) && strings.EqualFold(member.Name, joiner.Name):
+			return fmt.Sprintf("node %d has the name %q too, and a fence device finds its machine by {name}: "+
+				"give each machine its own name, or wait until that node is removed", member.Node, joiner.Name)
 		case identifier == fence.SharedName:
 			namesakes = append(namesakes, member)
 		case identifier != "":

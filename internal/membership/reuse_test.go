@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
@@ -46,7 +47,7 @@ func TestReuseOfIdentifiers(t *testing.T) {
 		postFenceCommand                    []string
 		expected                            string
 	}{
-		"name":                {name: "NAME-5", address: "host-9", expected: "name"},
+		"name":                {name: "NAME-5", address: "host-9", expected: fence.SharedName},
 		"nothing":             {name: "name-9", address: "host-9"},
 		"machine ID":          {deletedID: "a", name: "name-9", address: "host-9", machineID: "a", expected: "machine ID"},
 		"other machine ID":    {deletedID: "a", name: "name-5", address: "host-5", machineID: "b"},
@@ -69,6 +70,22 @@ func TestReuseOfIdentifiers(t *testing.T) {
 		}
 		if actual := c.findReuseWaitCondition(c.getState(), join); actual != expected {
 			t.Errorf("%s: wait condition = %q, expected %q", name, actual, expected)
+		}
+	}
+}
+
+func TestLiveNamesakeIsAdmittedUnlessAFenceUsesTheName(t *testing.T) {
+	for _, usesName := range []bool{false, true} {
+		s := newSimulator(t, simOptions{nodeCount: 6, workerCount: 3, voterCount: 3, hasAutomaticNodes: true})
+		s.changeConfig = func(config *Config) {
+			if config.IsNodeAutomatic {
+				config.Name, config.Fence.UsesName = "render", usesName
+			}
+		}
+		s.startStoppedHosts()
+		s.runFor(10 * time.Second)
+		if count, expected := len(s.checks.latest.Workers), map[bool]int{false: 3, true: 1}[usesName]; count != expected {
+			s.failf("%d workers with one name have joined, expected %d", count, expected)
 		}
 	}
 }

@@ -200,6 +200,9 @@ func (c *coordinator) planIdleMembers(d *draft, records []replicated.Record) {
 	current, isSuspended := c.getState(), d.IsSuspended()
 	for index := range records {
 		member := &records[index]
+		if !isSuspended && !member.IsIdle {
+			continue
+		}
 		switch s := c.sessions[member.ID]; {
 		case s == nil || s.renewal == nil || s.deathCause != "" || s.renewal.Version != current.Version:
 		case isSuspended:

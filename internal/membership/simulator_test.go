@@ -61,6 +61,8 @@ type simulator struct {
 
 	eventCount uint64
 	wallOffset time.Duration
+	// changeConfig, if set, changes the configuration of each new daemon.
+	changeConfig func(*Config)
 	// retiredSeedCount further seeds answer nothing.
 	retiredSeedCount int
 	// keyClusterID is the cluster ID that derives from the present key.
@@ -417,6 +419,9 @@ func (s *simulator) newConfig(p *simProcess) Config {
 	}
 	if s.hasPostFence {
 		config.Fence.PostFenceCommand = []string{"replay"}
+	}
+	if s.changeConfig != nil {
+		s.changeConfig(&config)
 	}
 	if *isTracing {
 		config.Logger = slog.New(slog.NewTextHandler(traceWriter{s}, nil)).With("node", host.node)

@@ -101,6 +101,9 @@ type Config struct {
 	PostFenceTimeout time.Duration `json:"post_fence_timeout,omitempty"`
 	// MachineID, unless it is empty, is an identity that no later machine has. Each device names the machine by it.
 	MachineID string `json:"machine_id,omitempty"`
+	// UsesName and UsesHost are set by Prepare if a device has had the placeholder {name} or {host}.
+	UsesName bool `json:"uses_name,omitempty"`
+	UsesHost bool `json:"uses_host,omitempty"`
 	// BatchSize, if it is above 1, is the number of machines that one run of the devices can fence.
 	BatchSize int `json:"batch_size,omitempty"`
 }

@@ -23,6 +23,8 @@ type Scope struct {
 	Name      string `json:"name,omitempty"`
 	Address   string `json:"address,omitempty"`
 	MachineID string `json:"machine_id,omitempty"`
+	// UsesHost says that the programs use the host of Address, whatever the port.
+	UsesHost bool `json:"uses_host,omitempty"`
 	// IsExact says that the programs use only MachineID.
 	IsExact bool `json:"exact,omitempty"`
 }
@@ -34,7 +36,10 @@ func (c Config) GetScope(target Target) Scope {
 	}
 	command := strings.Join(c.PostFenceCommand, " ")
 	isCommandExact := command == "" || strings.Contains(command, machineIDPlaceholder) && target.ExpandPlaceholders(command) == command
-	return Scope{Name: target.Name, Address: target.Address, MachineID: c.MachineID, IsExact: c.MachineID != "" && isCommandExact}
+	return Scope{
+		Name: target.Name, Address: target.Address, MachineID: c.MachineID, UsesHost: c.UsesHost || strings.Contains(command, "{host}"),
+		IsExact: c.MachineID != "" && isCommandExact && !c.UsesHost && !c.UsesName,
+	}
 }
 
 // Spares reports whether the programs are known to leave the machine of other alone, whatever its name and address.
@@ -50,14 +55,16 @@ func (s Scope) FindSharedIdentifier(other Target) string {
 		return "machine ID"
 	case s.Address != "" && s.Address == other.Address:
 		return "address"
-	case s.Name != "" && strings.EqualFold(s.Name, other.Name):
+	case s.Name != "" && strings.EqualFold(s.Name, other.Name),
+		s.UsesHost && Target{Address: s.Address}.getHost() == other.getHost():
 		return SharedName
 	}
 	return ""
 }
 
-// SharedName is the result of FindSharedIdentifier if only the names are equal.
-const SharedName = "name"
+// SharedName is the result of FindSharedIdentifier if only the names or the hosts are equal,
+// which they also are for several daemons of one machine.
+const SharedName = "name or host"
 
 // expandMachineID returns arguments with the placeholder replaced. If that is a whole argument, each machine gets its own.
 func (t Target) expandMachineID(arguments []string) (expanded []string) {

@@ -49,6 +49,23 @@ func TestInvalidUseOfMachineIDsIsRefused(t *testing.T) {
 	}
 }
 
+func TestDeviceOfAnAutomaticNodeMustNameItsOwnMachine(t *testing.T) {
+	device := newMockAgent(t, "fence_cloud", `<parameters><parameter name="plug"/></parameters>`, "")
+	prepareWithPlug := func(plug string) (Config, error) {
+		device.Parameters = map[string]string{"plug": plug}
+		return Prepare(t.Context(), Config{Method: MethodAgent, Devices: []Device{device}}, Target{Name: "a", Address: "h:1", IsNodeAutomatic: true})
+	}
+	_, err := prepareWithPlug("vm17")
+	checkErrorText(t, err, "one machine for all workers")
+	if config, err := prepareWithPlug("{name}"); err != nil || !config.UsesName {
+		t.Errorf("Prepare = %+v, %v; expected a device that uses the name", config, err)
+	}
+	config, err := prepareWithPlug("{host}")
+	if identifier := config.GetScope(Target{Name: "a", Address: "h:1"}).FindSharedIdentifier(Target{Name: "b", Address: "h:2"}); identifier != SharedName {
+		t.Errorf("another port of the host shares the identifier %q (error %v), expected %q", identifier, err, SharedName)
+	}
+}
+
 func TestOnlyAConfirmedDeletionIsAFence(t *testing.T) {
 	for name, test := range map[string]struct {
 		agentName, knownPlugs, laterPlugs, laterList string

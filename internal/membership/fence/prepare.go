@@ -32,8 +32,14 @@ func Prepare(ctx context.Context, config Config, target Target) (Config, error) 
 	config.Devices = slices.Clone(config.Devices)
 	for index := range config.Devices {
 		device := &config.Devices[index]
+		hasPlaceholder := slices.ContainsFunc([]string{"{name}", "{host}", machineIDPlaceholder}, device.HasPlaceholder)
+		config.UsesName, config.UsesHost = config.UsesName || device.HasPlaceholder("{name}"), config.UsesHost || device.HasPlaceholder("{host}")
 		*device = target.ExpandDevice(*device)
-		if err := device.prepare(ctx, target); err != nil {
+		err := device.prepare(ctx, target)
+		if err == nil && target.IsNodeAutomatic && !hasPlaceholder && device.selectsMachine() {
+			err = errors.New(`with node = "auto" it would fence one machine for all workers: name the machine by {machine_id}, {name} or {host}`)
+		}
+		if err != nil {
 			err = fmt.Errorf("fence device %d (%q): %w", index+1, device, err)
 			if _, isHostError := errors.AsType[*HostError](err); !isHostError {
 				return Config{}, err
@@ -50,6 +56,13 @@ func Prepare(ctx context.Context, config Config, target Target) (Config, error) 
 		}
 	}
 	return config, hostError
+}
+
+// selectsMachine reports whether the parameters of the prepared d, and not its target, decide which machine it stops.
+func (d Device) selectsMachine() bool {
+	isSelector := func(key string) bool { return d.Parameters[key] != "" }
+	return d.isClusterLabsAgent() && !auxiliaryAgentPattern.MatchString(d.Traits.AgentName) &&
+		slices.ContainsFunc([]string{"plug", "port", "uuid", "key", "nodename", "ip", "ipaddr"}, isSelector)
 }
 
 // checkAgentRoles returns an error if a group could succeed without stopping the node, or if none could stop it.

@@ -36,12 +36,18 @@ type Target struct {
 	Incarnation uint64
 	// MachineID is that of the Config. The target of a batch has only this field, as a list with commas.
 	MachineID string
+	// IsNodeAutomatic says that other machines have the same configuration. Only Prepare uses it.
+	IsNodeAutomatic bool
 }
 
 // ExpandPlaceholders replaces {node}, {name} and {host} in text with the target's.
 func (t Target) ExpandPlaceholders(text string) string {
+	return strings.NewReplacer("{node}", fmt.Sprint(t.Node), "{name}", t.Name, "{host}", t.getHost()).Replace(text)
+}
+
+func (t Target) getHost() string {
 	host, _, _ := net.SplitHostPort(t.Address)
-	return strings.NewReplacer("{node}", fmt.Sprint(t.Node), "{name}", t.Name, "{host}", host).Replace(text)
+	return host
 }
 
 // ExpandDevice returns a copy of device with the placeholders in its arguments and parameters replaced.
