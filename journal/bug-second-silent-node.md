@@ -15,4 +15,6 @@ the opposite of `TestWriterBehindSilentHolderKeepsItsTurn`, so no engine passes 
 `TestShardOfSecondSilentNodeIsServed` and 300 seeds each of `TestSeedsWithDemotion` and `TestSeedsWithTakeovers`, but granted EX twice once that script began with `move f 5` and `lock 5a f EX`:
 nobody reports a group that the first silent node masters in the second one's shard. A certificate would have to list those too, and a shard would need several absent nodes. It was dropped.
 
-**Tests.** `TestShardOfSecondSilentNodeIsServed` and `TestWriterBehindSilentHolderKeepsItsTurn` are expected to fail.
+**Later.** Certificates now list the groups of demoted masters too, and a round tracks each missing member ([rounds.md](rounds.md)). Two nodes of different racks that fall silent together still wait.
+
+**Tests.** `TestShardOfSecondSilentNodeIsServed` passes. `TestWriterBehindSilentHolderKeepsItsTurn` is expected to fail.

@@ -1,4 +1,4 @@
-# The simulator gives a demoted node a service lease (open)
+# The simulator gives a demoted node a service lease
 
 **Found by** seed 5,015,363 of `TestSeedsWithValuesAndRestarts`.
 
@@ -6,4 +6,4 @@
 
 **Cause.** The scenarios with value blocks demote nodes without setting `allowsDemotion`, so `enter` keeps renewing their service leases. Membership ends that lease before a demotion. The engine is not at fault.
 
-**Fix.** None yet. The seed passes if `enter` skips a demoted node. That changes the runs of other seeds, with which the mutations have not been checked.
+**Fix.** `enter` gives no service lease to a node that is demoted or has not seen its promotion.
