@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs"
 )
@@ -43,7 +44,9 @@ locks stay valid. On SIGHUP it exits, and a background process serves until then
 		RunE: func(command *cobra.Command, arguments []string) error {
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT)
 			defer stop()
-			options.RestartSignals, options.NewInterimCommand = notifyOfSignal(syscall.SIGHUP), newInterimCommand
+			options.RestartSignals = notifyOfSignal(syscall.SIGHUP)
+			startDirectory := pinWorkingDirectory()
+			options.NewInterimCommand = func(timeout time.Duration) *exec.Cmd { return newInterimCommand(startDirectory, timeout) }
 			options.DumpSignals = notifyOfSignal(syscall.SIGUSR1)
 			if options.IsInterim = command.Flags().Changed(interimFlag); options.IsInterim {
 				ctx, stop = prepareInterimProcess(ctx, interimTimeout)
@@ -105,12 +108,23 @@ func notifyOfSignal(number syscall.Signal) <-chan os.Signal {
 }
 
 // newInterimCommand runs the executable of this process, even if an upgrade has replaced it.
-func newInterimCommand(timeout time.Duration) *exec.Cmd {
+func newInterimCommand(directory string, timeout time.Duration) *exec.Cmd {
 	index := slices.Index(os.Args[1:], "mount") + 2
 	return &exec.Cmd{
 		Path: "/proc/self/exe", Args: slices.Concat(os.Args[:index], []string{fmt.Sprintf("--%s=%v", interimFlag, timeout)}, os.Args[index:]),
+		Dir: directory, Env: os.Environ(), // Without Env, PWD would be directory.
 		Stderr: os.Stderr, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
+}
+
+// pinWorkingDirectory returns a path of the working directory for a child process, or "" if it may not be searched. The
+// mount's threads can have other working directories, and a child would inherit that of the thread that starts it.
+func pinWorkingDirectory() string {
+	descriptor, err := unix.Open(".", unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprint("/proc/self/fd/", descriptor)
 }
 
 // prepareInterimProcess returns a context that also ends on SIGTERM, and after timeout unless that is zero.

@@ -29,13 +29,13 @@ func (fs *fileSystem) openKernelFile(from caller, target *node) int {
 
 func (fs *fileSystem) openKernelFileAsRoot(target *node) int {
 	opened := make(chan int)
-	// The calling thread may have the credentials of a program, and no other goroutine may get the new working directory.
-	go runOnPrivateThread(func() { fs.runOwnRequests(nil, func() { opened <- fs.openByNodeID(target) }) })
+	// The calling thread may have the credentials of a program.
+	go fs.runOwnRequests(nil, func() { opened <- fs.openByNodeID(target) })
 	return fs.keepIfTarget(<-opened, target)
 }
 
 // openByNodeID needs CAP_DAC_READ_SEARCH. It selects the mount through the thread's working directory, since a
-// permanent descriptor would prevent the unmount.
+// permanent descriptor would prevent the unmount. The thread stays in /, so a mount that serves must not use a relative path.
 func (fs *fileSystem) openByNodeID(target *node) int {
 	if unix.Unshare(unix.CLONE_FS) != nil || unix.Chdir(fs.mountpoint) != nil {
 		return noDescriptor

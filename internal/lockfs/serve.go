@@ -224,7 +224,7 @@ func startFileSystem(ctx, lifetime context.Context, options *Options) (fs *fileS
 }
 
 func (fs *fileSystem) createMount(ctx context.Context, options *Options) (err error) {
-	if err := fs.connectDaemon(ctx, loftlock.ResolveSocketPath(options.SocketPath)); err != nil {
+	if err := fs.connectDaemon(ctx, fs.handover.settings.SocketPath); err != nil {
 		return err
 	}
 	go fs.reportStatus()
