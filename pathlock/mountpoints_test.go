@@ -167,6 +167,14 @@ func TestFileIsRenamedUnderLock(t *testing.T) {
 	f.expectConflict("b/renamed", true)
 }
 
+func TestSymbolicLinkIsRetargetedUnderLock(t *testing.T) {
+	knownissue.ExpectFailure(t, `try-lock of "b/comp": error <nil>, expected a conflict`)
+	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
+	f.holdPath("current/comp", loftlock.EX)
+	f.requireSuccess(os.Remove("current"), os.Symlink("b", "current"))
+	f.expectConflict("b/comp", true)
+}
+
 func TestWriterDiesOnOtherMountpointOfLocalDisk(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 2})
 	f := newFixture(t, cluster)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
@@ -46,4 +47,19 @@ func TestPathLockReportsOnMount(t *testing.T) {
 	if !slices.ContainsFunc(dump.Granted, func(holder loftlock.LockEntry) bool { return holder.Node == 1 && holder.Mode.Covers(loftlock.CW) }) {
 		t.Errorf("the listing is %s: expected the writer of node 1", output)
 	}
+}
+
+func TestFileIsMovedToLockedPathOnMount(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "two exclusive locks on one file are valid")
+	f := newFixture(t, localcluster.Options{})
+	getPath := f.mounts[0].getPath
+	f.writeFile(getPath("temporary"), "")
+	moved, err := pathlock.Acquire(t.Context(), clustertest.Dial(t, f.cluster, 2), loftlock.File{Path: getPath("temporary")}, loftlock.Write, loftlock.EX)
+	f.check(err)
+	final := f.lockPath("final")
+	if os.Rename(getPath("temporary"), getPath("final")) == nil && moved.Valid() && final.Valid() {
+		t.Error("two exclusive locks on one file are valid")
+	}
+	_, _ = final.Unlock(t.Context()), moved.Unlock(t.Context()) // TestPathLockReportsOnMount checks their errors.
 }
