@@ -22,3 +22,9 @@ own timer, so that no iteration of the loop closes thousands. The timeout of one
 Only a requester knows the process and the age of a lock, so a listing must still reach every node. Up to 48 servers now ask a part each, and
 demoted workers are reported as silent without a dial. No node opens more than about a hundred connections for it, given enough servers. The total
 remains one handshake for each member, which a path lock on a file with hard links also pays.
+
+**A worker's first dials are paced above 256 members.** With 400 servers and 1,600 workers 30 ms away, a preload that started everywhere at once
+collapsed. A dial counted as stalled after 20 ms, less than one round trip, so each worker started 400 a second whatever the servers completed.
+The servers refused what had waited for 2 s, and the redials kept them saturated. A worker now runs 8 such dials at a time and counts one as stalled
+after 500 ms. The cost: its first connections to 400 servers take about 5 s at that distance, and each silent server occupies one of the 8 slots
+for 500 ms, twice. Servers dial as before.

@@ -32,6 +32,8 @@ type dial struct {
 	cancel context.CancelFunc
 	// segmentLength is the maximum segment size, or zero.
 	segmentLength int
+	// isPaced is set for a dial in Mesh.pacedDials, where it may wait for longer than firstConnectionTime.
+	isPaced bool
 	// isDecided is set by whichever comes first: the dial's goroutine before the
 	// TLS handshake, or the loop, which thereby withdraws the dial.
 	isDecided atomic.Bool
@@ -114,9 +116,11 @@ func (m *Mesh) startDial(peer *peer) {
 	// The first failure may be the end of a working connection. But workers fall silent by the thousand.
 	if peer.failureCount > 1 || peer.member.IsWorker() && current.view.FindMember(peer.member.ID).IsDemoted() {
 		queue = m.repeatedDials
+	} else if m.isLarge && !peer.hasConnected && current.view.Workers.Find(current.self) != nil {
+		queue = m.pacedDials
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	started := &dial{cancel: cancel, segmentLength: peer.segmentLength}
+	started := &dial{cancel: cancel, segmentLength: peer.segmentLength, isPaced: queue == m.pacedDials}
 	peer.dial, peer.segmentLength = started, 0
 	m.dials.Add(1)
 	queue.submitTask(ctx, func(ctx context.Context) {

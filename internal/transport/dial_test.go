@@ -118,3 +118,32 @@ func TestRedialDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkerOfLargeClusterLimitsConcurrentFirstDials(t *testing.T) {
+	frozen, err := net.Listen("tcp", "127.0.0.1:0")
+	checkError(t, err)
+	defer frozen.Close()
+	pair := newTestPair(t)
+	pair.makeWorker()
+	pair.addAbsentMembers(frozen.Addr().String())
+	pair.startNodes(pair.lower, pair.higher)
+	mesh := pair.higher.mesh
+	mesh.pacedDials.stallAge = time.Hour
+	const dialCount = 5 * maxActiveCount
+	for id := range view.MemberID(dialCount) {
+		mesh.startDial(mesh.getPeer(3 + id))
+		mesh.peers[3+id].connectingDeadline = time.Now()
+		if !mesh.IsConnecting(3 + id) {
+			t.Fatalf("member %d counts as unreachable before its first dial has failed", 3+id)
+		}
+	}
+	if count := mesh.pacedDials.countWaitingTasks(); count != dialCount-maxActiveCount {
+		t.Fatalf("%d dials wait, expected %d", count, dialCount-maxActiveCount)
+	}
+	checkError(t, frozen.Close())
+	pair.higher.queueOutput(10)
+	pair.runUntil(func() bool { return pair.isDelivered() && mesh.peers[3].hasFailed })
+	if mesh.IsConnecting(3) {
+		t.Fatal("IsConnecting hides the failure of a dial after connectingDeadline")
+	}
+}

@@ -68,7 +68,9 @@ type Mesh struct {
 	dials sync.WaitGroup
 	// Dials that have failed before have their own queue, so that they delay no others.
 	firstDials, repeatedDials *taskQueue
-	redialTimerCount          int
+	// pacedDials has a worker's first dials in a large cluster, whose workers may all start one job at once.
+	pacedDials       *taskQueue
+	redialTimerCount int
 
 	// readyPeers have output to send in this iteration.
 	readyPeers []*peer
@@ -101,7 +103,8 @@ func NewMesh(options MeshOptions) *Mesh {
 	compute := options.Transport.lockAndAdminHandshakes.compute
 	mesh := &Mesh{
 		options: options, peers: make(map[view.MemberID]*peer), idleTimeout: defaultIdleTimeout,
-		firstDials: newDialQueue(compute), repeatedDials: newDialQueue(compute),
+		firstDials: newDialQueue(compute, dialStallAge), repeatedDials: newDialQueue(compute, dialStallAge),
+		pacedDials: newDialQueue(compute, pacedDialStallAge),
 	}
 	mesh.published.Store(&publishedView{replaced: make(chan struct{})})
 	return mesh
@@ -206,7 +209,10 @@ func (m *Mesh) IsComplete() bool {
 // may have a thousand other handshakes to do.
 func (m *Mesh) IsConnecting(id view.MemberID) bool {
 	peer := m.peers[id]
-	return peer != nil && m.isOnDemand(peer) && !peer.hasConnected && time.Now().Before(peer.connectingDeadline)
+	if peer == nil || !m.isOnDemand(peer) || peer.hasConnected {
+		return false
+	}
+	return peer.dial != nil && peer.dial.isPaced && !peer.hasFailed || time.Now().Before(peer.connectingDeadline)
 }
 
 // SendOutput passes the endpoint's new output to the connections. Call it once

@@ -16,6 +16,9 @@ const (
 	// however slow the peers are. Dials set the packet rate of the whole cluster.
 	dialStallAge      = 20 * time.Millisecond
 	handshakeStallAge = 8 * time.Millisecond
+	// pacedDialStallAge is above the duration of a dial to a distant or busy server, so that such dials
+	// start only as fast as they finish. Against peers that do not answer, 16 start each second.
+	pacedDialStallAge = 500 * time.Millisecond
 	// evictionCheckInterval is how often a task above evictionAge looks for waiting ones.
 	evictionCheckInterval = 100 * time.Millisecond
 )
@@ -50,8 +53,8 @@ type task struct {
 }
 
 // newDialQueue returns a queue without eviction: there is at most one dial for each peer.
-func newDialQueue(compute *computeLock) *taskQueue {
-	return &taskQueue{compute: compute, stallAge: dialStallAge, maxRunningCount: math.MaxInt}
+func newDialQueue(compute *computeLock, stallAge time.Duration) *taskQueue {
+	return &taskQueue{compute: compute, stallAge: stallAge, maxRunningCount: math.MaxInt}
 }
 
 func newHandshakeQueue(compute *computeLock, evictionAge time.Duration) *taskQueue {
