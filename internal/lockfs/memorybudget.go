@@ -18,6 +18,8 @@ const (
 	estimatedFileBytes = 4 << 10
 	// minCacheDivisor keeps a part of the cache if open files, or inodes that the kernel does not forget, fill the heap.
 	minCacheDivisor = 4
+	// A heap above largeHeapBytes is mostly the cache, and may grow by largeHeapGCPercent between two collections.
+	largeHeapBytes, largeHeapGCPercent = 64 << 20, 50
 	// memorySampleInterval is the number of calls of getMaxIdleCount between two samples.
 	memorySampleInterval = 128
 )
@@ -75,6 +77,9 @@ func readRuntimeMetric(name string) int64 {
 func (b *memoryBudget) update(idleCount int, liveBytes int64) {
 	maxLiveBytes := b.managedBytes / 100 * liveHeapPercent
 	b.maxIdleCount = int(max(int64(idleCount)+(maxLiveBytes-liveBytes)/estimatedFileBytes, maxLiveBytes/estimatedFileBytes/minCacheDivisor))
+	if liveBytes > largeHeapBytes {
+		debug.SetGCPercent(largeHeapGCPercent)
+	}
 	// A limit close to memory that no eviction frees would make the collector run continuously.
 	debug.SetMemoryLimit(max(b.managedBytes, liveBytes+liveBytes/5))
 }

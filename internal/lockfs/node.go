@@ -22,8 +22,8 @@ const (
 	maxReopenDepth = unix.PathMax / 2
 	// maxEvictionCount bounds the evictions for one node that becomes idle. It exceeds 1, so that the cache can shrink.
 	maxEvictionCount = 2
-	// trimTimeout bounds trimIdleNodes, whose revocations may wait for a source that hangs.
-	trimTimeout = 20 * time.Second
+	// trimTimeout ends trimIdleNodes if its revocations make no progress, as when the source hangs.
+	trimTimeout = 5 * time.Second
 	// aliasFlag is set in the IDs of addAlias.
 	aliasFlag = 1 << 62
 	pathFlags = unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC
@@ -340,16 +340,16 @@ func (fs *fileSystem) dropReference(target *node) {
 
 // trimIdleNodes evicts the idle nodes by which their present number exceeds maxCount. It returns once their revocations have started.
 func (fs *fileSystem) trimIdleNodes(maxCount int) {
-	deadline := time.Now().Add(trimTimeout)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	for excessCount := fs.idleNodes.Len() - maxCount; excessCount > 0 && fs.idleNodes.Len() > maxCount && time.Now().Before(deadline); excessCount-- {
+	isStalled := false
+	for excessCount := fs.idleNodes.Len() - maxCount; excessCount > 0 && fs.idleNodes.Len() > maxCount && !isStalled; excessCount-- {
 		evicted, _ := fs.idleNodes.Back().Value.(*node)
 		descriptor := fs.evictNode(evicted)
 		fs.mutex.Unlock()
 		fs.finishEviction(evicted, descriptor)
-		for fs.gate.countTasks() > maxRevokedNodeCount && time.Now().Before(deadline) {
-			time.Sleep(freezePollInterval)
+		for start := time.Now(); fs.gate.countTasks() > maxRevokedNodeCount && !isStalled; time.Sleep(freezePollInterval) {
+			isStalled = time.Since(start) > trimTimeout
 		}
 		fs.mutex.Lock()
 	}
