@@ -13,6 +13,8 @@ one of themselves, and admit 57% of each cap where the survivors may already use
 
 The sum falls with each join. The coordinator clears it once the locks fit beside a whole reserve, so a cluster that has shrunk for good regains one.
 
+`bench --scenario rack-loss --nodes 12 --resources 1500000 --rate 2000 --fill 0.55` had no refusal, and 251 with the release (one run each). With those frame names, both delayed 15 to 16%.
+
 ## A second site
 
 With half of 32 nodes behind a link that failed for 60 s, 36% of the first site's requests waited until its return.
