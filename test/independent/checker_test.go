@@ -332,6 +332,11 @@ var checkerCases = []struct {
 		writeReclaim(s, 20)
 		s.addEvents(event{Type: eventMemory, Daemon: 7, Start: 30, Time: 31, CapBytes: 100, PeakBytes: selectValue[int64](isViolating, 30, 70)})
 	}},
+	{"reclaim", "on a worker without pressure on a server", false, func(s *script, isViolating bool) {
+		writeReclaim(s, 20)
+		s.addEvents(event{Type: eventMemory, Daemon: 7, Worker: true, Start: 30, Time: 31, CapBytes: 100, PeakBytes: 30},
+			event{Type: eventMemory, Daemon: 8, Start: 30, Time: 31, CapBytes: 100, PeakBytes: selectValue[int64](isViolating, 30, 70)})
+	}},
 	{"reclaim", "not under pressure", false, func(s *script, isViolating bool) {
 		writeReclaim(s, selectValue[int64](isViolating, 6, 2)*oneSecond)
 		s.addEvents(event{Type: eventPressure, Daemon: 7, Start: oneSecond, Time: 5 * oneSecond})

@@ -317,7 +317,7 @@ func (c *cluster) getStatus(m *machine) (status clusterStatus) {
 	for _, node := range status.Nodes {
 		sample := event{
 			Type: eventMemory, Start: startTime, Node: node.Node, Daemon: node.Process.PID, CapBytes: node.CapBytes,
-			PeakBytes: node.Engine.PeakBytes, Count: node.Engine.UnmasteredCount,
+			PeakBytes: node.Engine.PeakBytes, Count: node.Engine.UnmasteredCount, Worker: node.Node > c.nodeCount-c.workerCount,
 		}
 		if !c.machines[node.Node-1].isEmbedded { // The cap does not cover a program's own memory.
 			sample.ResidentBytes = readResidentBytes(node.Process.PID)

@@ -40,6 +40,15 @@ func checkBlockingNotifications(h *history, report reportFunc) {
 	}
 }
 
+// hasSeenPressure reports whether the node of sample may have been under memory pressure until then.
+// A worker's locks take their memory on the servers, so the pressure of any server counts for it.
+func hasSeenPressure(samples []event, sample event) bool {
+	isHigh := func(other event) bool { return other.PeakBytes >= other.CapBytes/shedWatermarkDivisor }
+	return isHigh(sample) || sample.Worker && slices.ContainsFunc(samples, func(other event) bool {
+		return !other.Worker && other.Start <= sample.Start && other.PeakBytes > 0 && isHigh(other)
+	})
+}
+
 // checkReclaimNotifications requires that a node asks for its reclaimable locks under memory pressure, and not before any.
 func checkReclaimNotifications(h *history, report reportFunc) {
 	for _, r := range h.requests {
@@ -53,7 +62,7 @@ func checkReclaimNotifications(h *history, report reportFunc) {
 		samples := h.events[eventMemory]
 		if index := slices.IndexFunc(samples, func(sample event) bool {
 			return sample.Daemon == r.Daemon && sample.Start > notifiedTime && sample.PeakBytes > 0
-		}); index >= 0 && samples[index].PeakBytes < samples[index].CapBytes/shedWatermarkDivisor {
+		}); index >= 0 && !hasSeenPressure(samples, samples[index]) {
 			report("%v was asked for at %d, but peak_bytes is %d of %d at %d", r, notifiedTime, samples[index].PeakBytes, samples[index].CapBytes, samples[index].Time)
 		}
 		endTime := min(notifiedTime, cmp.Or(r.releaseTime, infiniteTime), cmp.Or(h.killTimes[r.Client], infiniteTime))

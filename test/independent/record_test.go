@@ -67,6 +67,7 @@ type event struct {
 	Daemon    int    `json:",omitempty"` // process ID of the client's daemon, or of the one that has exited
 	Interface string `json:",omitempty"` // "go", "python", "run", "mount", "bulk", "burst", "pressure", "early" or "late"
 	Embedded  bool   `json:",omitempty"` // the client runs in its node's process
+	Worker    bool   `json:",omitempty"` // the memory sample is of a worker
 
 	ID          string `json:",omitempty"` // identifies a request, and then the mode that it holds
 	Resource    string `json:",omitempty"`
