@@ -6,6 +6,28 @@ A FUSE request costs what it does on bindfs, so each step below removes requests
 
 `test/mountspeed` has the rows. The machine's load average was 50 to 390 on 32 cores, so the counts are reliable and the times are not.
 
+| Row | Requests in da295f6 | Now | Cause |
+|---|---|---|---|
+| Python's start, cold; warm | 10,215; 9,903 | 2,127; 1,717 | The root's ACL, and listings |
+| 10,000 failed `stat`s of 500 names | 20,358 | 607 | The root's ACL halves them, and missing names do the rest |
+| `ls -l` of 10,000 files | 60,135 | 30,061 | The root's ACL |
+| 3,000 small files, cold; warm | 21,184; 18,066 | 18,090; 15,108 | The root's ACL |
+| 5,000 opens of 20 files | 20,173 | 15,159 | The root's ACL |
+| `find` in 100 directories, warm | 611 | 407 | Listings |
+| 1,000 creations | 7,019 | 6,016 | The root's ACL |
+
+These changes leave the requests as they are. Each pair ran one after the other on 3 shared cores, at a load average of 60 to 150.
+
+| Change | Row | Without, ms | With, ms |
+|---|---|---|---|
+| Prefetch in a scan | `du` of 10,000 cold files | 4,454, 4,631 | 2,302, 2,652 |
+| The same | `git status`, cold | 330, and 232 in da295f6 | 284: no gain shown |
+| The cached check for path locks | 1,000 `flock` pairs | 2,567, and 1,652 in da295f6 | 695 |
+| A caller's `/proc` files stay open | 5,000 appends | 578, and 632 in da295f6 | 420 |
+
+Only the failed `stat`s are faster than bindfs, at 173 ms against 1,074 ms. In one run, Python took 2.4 times as long as on bindfs when cold and 1.5 times when warm,
+and the small files 2.0 and 1.7 times.
+
 ## The root's ACL
 
 Linux never caches the ACL of a FUSE root inode, which it creates before `INIT`.
@@ -93,4 +115,8 @@ lookups that are consecutive in the order of the listing, the names or the inode
 
 A file that has been read has 3.7 KiB of live heap: 1.1 KiB for its node, and about 600 bytes for each of four locks. The garbage collector doubled that. A constant for each file would not bound long names
 or directories, so the limit follows the live heap of the last collection, and the runtime's memory limit bounds the garbage. 1 KiB for a file needs one lock for a directory's files.
+
+With the defaults, 208,000 files stayed cached in 941 MiB, or 4.6 KiB each. With a limit of 128 MiB, 30,000 files peaked at 82 MiB. The first version of the budget omitted the runtime's stacks and
+metadata, and kept the collector running at that limit. The larger default also exposed two timeouts. A stop searched all nodes for each 1,024 revocations, and a successor could not restore 208,000 files within 10 s
+on the loaded machine. A handover now evicts down to 32,768 files first, while calls continue. It took 42 s in all, and the stop of the trimmed cache 2.6 s.
 
