@@ -61,6 +61,20 @@ Saturation pays most. `bench --nodes 4 --resources 250000 --rate 0 --names mixed
 In the policy simulator at that load, the maps' cache misses add 15% to the time. At the studio's own rate on 16 nodes, packets for each grant
 fall from 1.69 to 1.65, and acquires slower than a lookup from 0.61% to 0.20%.
 
+No threshold recovers the local grants. `policysim -scenario studio -names mixed -nodes 16 -resources-per-node 40000 -duration 40s -allow-delegation`, last 10 s:
+
+| | Local grants | Packets for each grant |
+|---|---|---|
+| Without delegation | 43.8% | 1.94 |
+| Whole groups | 61.8% | 1.69 |
+| **Single resources** | 57.1% | 1.65 |
+| Popular from one reader, or from two | 57.1%, 55.9% | 1.66, 1.69 |
+| A recall stops new resources for 2 reads instead of 14 | 52.1% | 1.82 |
+| Every write stops them, also one that recalls nothing | 54.9% | 1.70 |
+
+The rest needs a delegate to grant files that nobody has read, which is exactly what makes a creation recall all delegates and a silent one block
+its group. For those 5 points, users get a third as many slow acquires at this load, no wait for a lost node on unread files, and twice the local reads in a wide job.
+
 ## What failed
 
 Two guesses did not explain the saturation figure. Opening no resource after five recalls in 2 s changed nothing, and was dropped.
