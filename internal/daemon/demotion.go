@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 // demotionState is what the daemon has told membership about its clients and its peers.
@@ -32,9 +33,10 @@ func (d *Daemon) reportSuspects() {
 	}
 }
 
-// reportActivity is called for each lock request. A report lasts for a failure timeout.
-func (d *Daemon) reportActivity() {
-	if d.now >= d.demotion.activityReportTime {
+// reportActivity is called for each lock request. A report lasts for a failure timeout, and doubles the rate of renewals.
+// A worker masters nothing, so it needs the service lease only for its delegations.
+func (d *Daemon) reportActivity(flags wire.Flags) {
+	if d.now >= d.demotion.activityReportTime && (d.config.Role == view.RoleServer || flags&wire.FlagAllowDelegation != 0) {
 		d.demotion.activityReportTime = d.now + d.config.FailureTimeout/2
 		d.goroutines.Go(d.runner.ReportActivity)
 	}

@@ -69,13 +69,21 @@ func (c *coordinator) continueAnnouncement() {
 		a.deadlines[address] = c.now + 2*c.timing.renewal
 		c.send(&Message{To: replicated.Peer{Address: address}, Update: &update{Term: c.term}})
 		if member := c.findMemberAt(address); member != nil {
-			c.detector.DeferSuspicion(c.now, member.ID)
+			if c.countsFromCall(member) {
+				c.detector.DeferSuspicion(c.now, member.ID)
+			}
 			if c.sessions[member.ID].callTime = c.now; member.IsWorker() { // Most of them may have vanished.
 				a.deadlines[address] = c.now + c.timing.heartbeat/2
 				c.wakeAt(a.deadlines[address])
 			}
 		}
 	}
+}
+
+// countsFromCall reports whether the timeout of member starts only with its call. The calls of vanished workers are
+// slow, and must not delay their verdict. Workers that are merely late answer the probes, and ask the voters themselves.
+func (c *coordinator) countsFromCall(member *replicated.Record) bool {
+	return !member.IsWorker() || c.now < c.startTime+c.timing.renewal
 }
 
 // announceToSeeds lets joining nodes find a coordinator that none of the seeds knows.

@@ -99,7 +99,10 @@ func (c *coordinator) handleProbeReport(message *Message) {
 	}
 	c.restoreSuspicions(message.ProbeReport)
 	c.detector.RecordResults(c.now, node, results)
-	isDecisive := func(result detector.Result) bool { return result.IsRefused || c.detector.IsOverdue(result.ID) }
+	isDecisive := func(result detector.Result) bool { // Some worker always fails, and can wait for the next quorum check's plan.
+		_, isServer := replicated.SearchMember(c.getState().Members, result.ID)
+		return isServer && (result.IsRefused || c.detector.IsOverdue(result.ID))
+	}
 	if slices.ContainsFunc(results, isDecisive) {
 		c.planSoon(c.now)
 	}
@@ -111,7 +114,7 @@ func (c *coordinator) detectFailures() {
 		c.detector.SetReplaceable(member.ID, isReplaceable(member))
 		if c.now < c.getRestartDeadline(member)-member.FailureTimeout {
 			c.detector.ClearSuspicion(c.now, member.ID) // The deadline may have moved.
-		} else if c.announcement.isPending[member.Address] {
+		} else if c.announcement.isPending[member.Address] && c.countsFromCall(member) {
 			c.detector.DeferSuspicion(c.now, member.ID)
 		}
 	}
@@ -159,7 +162,7 @@ func (c *coordinator) findMemberAt(address string) *replicated.Record {
 func (c *coordinator) handleDisconnect(address string) {
 	if member := c.findMemberAt(address); member != nil {
 		c.sessions[member.ID].stateSendTime = 0
-		if !member.IsWorker() || !member.IsDemoted() { // The observers probe a sample of the silent workers.
+		if !member.IsWorker() || !member.IsDemoted() && !c.sessions[member.ID].isRefused { // The observers probe a sample of those.
 			c.scheduleRedial(member)
 		}
 	}
@@ -190,7 +193,8 @@ func (c *coordinator) redialMembers() {
 func (c *coordinator) handleRefusal(address string) {
 	c.noteRefusedAddress(address)
 	if member := c.findMemberAt(address); member != nil && c.now >= max(c.getRestartDeadline(member), c.sessions[member.ID].minRefusalTime) {
-		c.detector.RecordRefusal(c.now, member.ID)
-		c.planSoon(c.now)
+		if c.detector.RecordRefusal(c.now, member.ID); !member.IsWorker() {
+			c.planSoon(c.now)
+		}
 	}
 }

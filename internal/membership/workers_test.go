@@ -394,6 +394,28 @@ func TestVoterCannotBecomeAWorker(t *testing.T) {
 	s.requireWaitReason(host, "is a voter")
 }
 
+// Each handshake takes 10 ms of the new coordinator's time, and a new link carries nothing for up to 3 s.
+func TestWorkersOutliveTheirCoordinatorUnderCongestion(t *testing.T) {
+	t.Parallel()
+	s := newSimulator(t, simOptions{nodeCount: *fleetWorkerCount + 10, workerCount: *fleetWorkerCount, voterCount: 5})
+	s.startStoppedHosts()
+	s.waitUntilHealthy(time.Minute)
+	s.runFor(2 * DefaultFailureTimeout)
+	s.enableCongestion()
+	coordinator := s.findCoordinator()
+	for _, host := range s.hosts { // These links exist already.
+		for _, server := range s.hosts[:5] {
+			if host.role == view.RoleServer || server == coordinator {
+				s.congestion.openTimes[[2]uint32{min(host.node, server.node), max(host.node, server.node)}] = 0
+			}
+		}
+	}
+	s.powerOff(coordinator)
+	s.measureRelease(coordinator)
+	s.waitUntilHealthy(time.Minute)
+	s.requireLostNodes(coordinator)
+}
+
 // The phases share one cluster, since its start is the most expensive part.
 func TestFleet(t *testing.T) {
 	t.Parallel()

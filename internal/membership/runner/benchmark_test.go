@@ -33,6 +33,7 @@ const (
 
 var (
 	benchmarkWorkerCount = flag.Int("runner.workers", 1600, "number of workers in BenchmarkCoordinator, which has a quarter as many servers")
+	usesDelegation       = flag.Bool("runner.delegation", false, "whether the workers of BenchmarkCoordinator need service leases")
 	voterProfilePrefix   = flag.String("runner.voter-profile", "", "prefix of the CPU profiles of the voters in BenchmarkCoordinator")
 )
 

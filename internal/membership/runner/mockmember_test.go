@@ -19,7 +19,6 @@ import (
 // messages at its rate, and shares one decoded state with the others.
 
 const (
-	mockRenewalInterval = 500 * time.Millisecond
 	// mockRenewalLead is the time by which a renewal precedes the coordinator's next quorum check.
 	mockRenewalLead = 100 * time.Millisecond
 	mockLease       = 5400 * time.Millisecond
@@ -131,6 +130,15 @@ func (m *mockMember) stop() {
 	}
 }
 
+func (m *mockMember) isActive() bool { return m.role == view.RoleServer || *usesDelegation }
+
+func (m *mockMember) getRenewalInterval() time.Duration {
+	if m.isActive() {
+		return time.Second / 2
+	}
+	return time.Second
+}
+
 func (m *mockMember) hasLease() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -154,7 +162,7 @@ func (m *mockMember) sendRequest() {
 	if m.isStopped {
 		return
 	}
-	m.timer.Reset(mockRenewalInterval)
+	m.timer.Reset(m.getRenewalInterval())
 	if m.id == 0 {
 		m.send(m.coordinator, "join", map[string]any{
 			"name": fmt.Sprint("render-", m.incarnation), "cap_bytes": benchmarkCapBytes, "failure_timeout": membership.DefaultFailureTimeout,
@@ -165,7 +173,7 @@ func (m *mockMember) sendRequest() {
 		})
 		return
 	}
-	now, service := time.Since(m.startTime), map[string]any{"active": true, "service_lease_left": 250 * time.Millisecond}
+	now, service := time.Since(m.startTime), map[string]any{"active": m.isActive(), "service_lease_left": 250 * time.Millisecond}
 	if self := m.farm.log.getState().FindMember(m.id); self != nil {
 		service["demoted_epoch"] = self.DemotedEpoch
 	}
@@ -216,7 +224,7 @@ func (m *mockMember) handleMessage(data []byte) error {
 				m.farm.suspensionCount.Add(1)
 			}
 			m.leaseDeadline = u.Grant.SendTime + mockLease
-			m.timer.Reset(mockRenewalInterval - mockRenewalLead)
+			m.timer.Reset(m.getRenewalInterval() - mockRenewalLead)
 		}
 	}
 	return nil
