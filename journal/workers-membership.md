@@ -29,6 +29,10 @@ With 1,000 real daemons on one machine, each collapse began with a handover unde
 only late were then fenced. Above 256 members a handover now needs a silent path or 48 s of evidence, and a worker of a mass failure is not declared dead
 for its age while suspects of its site answer. The first version rotated all answering workers out of the sample, and then fenced them.
 
+That was not enough for 2,000 daemons on 90 machines. The workers' first lock connections saturated the servers for 10 to 25 s. The probes' own handshakes then failed, so
+there were four handovers, and several hundred healthy nodes were declared dead. No probe tells such a node from a lost one, but its peers' late renewals do.
+While those continue, verdicts and handovers now wait for up to 2 minutes.
+
 The seeds found three faults. A worker that was removed for broken links was never asked for its proof, since the coordinator keeps no workers' addresses.
 An only voter waited for ever for a vanished worker to confirm its disk; it now declares that worker dead. And while epochs were exhausted, each plan
 reset a refusal that then started new probes, so duplicated messages multiplied. 1,500 further seeds passed.

@@ -92,6 +92,9 @@ func (m *member) selectWorkerSearchTargets(targets []replicated.Peer) []replicat
 	if m.now < s.nextTime && m.id != 0 {
 		return nil
 	}
+	if m.id != 0 { // Each target costs a voter a handshake, for thousands of workers.
+		s.nextTime = m.now + ScaleBoundedInterval(m.config.FailureTimeout/2, m.EstimateClusterSize())
+	}
 	start := s.index % len(targets)
 	return slices.Concat(targets[start:], targets[:start])[:min(s.targetCount, len(targets))]
 }

@@ -314,6 +314,29 @@ func TestOverloadOfALargeClusterCausesNoHandoverAndFencesOnlyTheDead(t *testing.
 	}
 }
 
+// Members get through one by one for a minute, and answer no probe until then.
+func TestMembersThatReconnectSlowlyCauseNoHandoverAndNoFence(t *testing.T) {
+	t.Parallel()
+	s := newSimulator(t, simOptions{nodeCount: 280, workerCount: 260, voterCount: 3})
+	s.startStoppedHosts()
+	s.waitUntilHealthy(time.Minute)
+	s.runFor(2 * DefaultFailureTimeout)
+	coordinator, dead := s.findCoordinator(), s.getLastHost()
+	before, startTime := coordinator.process.machine.coordinator, s.now
+	s.holdMessage = func(message *Message) bool { // The other voters reach the servers.
+		node := message.From.Node
+		returnTime := startTime + 2*time.Second + time.Duration(280-node)*220*time.Millisecond
+		return node > 10 && s.now < returnTime && (node > 20 || message.To.Address == coordinator.address)
+	}
+	s.powerOff(dead)
+	s.runFor(65 * time.Second)
+	s.requireBetween("the removal of the dead worker after the overload", s.measureRelease(dead), 0, 15*time.Second)
+	s.requireLostNodes(dead)
+	if s.waitUntilHealthy(15 * time.Second); s.findCoordinator().process.machine.coordinator != before {
+		s.failf("the coordinator has handed over")
+	}
+}
+
 func TestLargeClusterReplacesACoordinatorThatMissesASite(t *testing.T) {
 	t.Parallel()
 	s := newSimulator(t, simOptions{nodeCount: 265, workerCount: 260, voterCount: 3})

@@ -104,6 +104,8 @@ type memberState struct {
 	formerCoordinator uint32
 	// isLateWithOthers is set if the suspect was part of a mass failure.
 	isLateWithOthers bool
+	// No renewal of the member counts as a return from an overload before nextReturnTime.
+	nextReturnTime time.Duration
 	// repeatDeadline is one failure timeout after the member's return from a mass failure.
 	repeatDeadline time.Duration
 }
@@ -141,6 +143,7 @@ type Detector struct {
 	returnDeadline, congestionDeadline time.Duration
 	// excessTime is the last reading of clock at which the suspects exceeded the memory reserve.
 	excessTime time.Duration
+	overload   overloadState
 	// healthyTime is the last reading of clock at which the coordinator was neither slow nor lossy.
 	healthyTime time.Duration
 	// No Request is repeated before requestTime, and no handover before handoverTime.
@@ -193,6 +196,7 @@ func (d *Detector) RecordRenewal(now time.Duration, id view.MemberID, renewal Re
 	}
 	pauseDuration := max(0, renewal.PauseDuration-m.renewal.PauseDuration)
 	m.downtime, m.renewal = max(0, m.downtime-pauseDuration), renewal
+	d.noteRenewalOfSuspect(m, quorumTime)
 	d.finishOutage(m, pauseDuration >= newTiming(m.FailureTimeout).round)
 	if !renewal.HasLease {
 		return
@@ -272,14 +276,18 @@ func (d *Detector) Evaluate(now time.Duration, voters []Voter, isRecovering bool
 
 	suspects, observers := d.updateSuspects(elapsed), d.ListObservers()
 	workerSuspects := d.updateWorkerSuspects()
+	d.updateOverload(len(suspects) + len(workerSuspects))
 	d.updateLinks(elapsed)
 	links := d.selectLinks()
 	d.updateCongestion(links)
 	if d.clock.isRunning(now) {
 		d.evaluateSuspects(now, elapsed, suspects, observers, &decision)
 		d.evaluateWorkers(now, workerSuspects, observers, &decision)
-		isLinkEnd := d.judgeLinks(links, &decision)
-		d.planHandover(now, isLinkEnd, &decision)
+		if d.isOverloaded() {
+			d.healthyTime = d.quorumTime // The overload explains its delays and losses.
+		} else {
+			d.planHandover(now, d.judgeLinks(links, &decision), &decision)
+		}
 	}
 	if remaining := d.timing.firstRenewal - d.quorumTime; remaining > 0 {
 		decision.Deadline = min(decision.Deadline, now+remaining)

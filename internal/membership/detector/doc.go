@@ -36,4 +36,8 @@
 //     No suspicion outlasts 4 T, except while the suspects of a mass failure answer the coordinator's own probes.
 //   - The worker of a broken link is dead, unless the server fails more other servers than the worker does,
 //     or a larger share of its peers.
+//
+// Above 256 members, an overload suspends handovers, the verdicts on links and those on the suspects of a mass failure,
+// for up to 20 T. It starts when 5% of the members are suspects and 8 suspects have renewed within T, or the term is
+// younger than T/2. It lasts while 2 suspects renew in each T.
 package detector

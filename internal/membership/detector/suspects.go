@@ -181,7 +181,7 @@ func (d *Detector) findDeathCause(m *memberState, results tally, exceedsReserve 
 	switch {
 	case results.isMajority(results.refusedCount) && !isAlone && !exceedsReserve && (!m.isReplaceable || age >= m.getMaxAge()):
 		return "its address refuses connections"
-	case isAlone && exceedsReserve, m.isReplaceable && age < m.restartAge && m.downtime <= age: // A restart is one outage.
+	case isAlone && exceedsReserve, d.mayBeLateByOverload(m), m.isReplaceable && age < m.restartAge && m.downtime <= age: // A restart is one outage.
 		return ""
 	case m.downtime >= m.FailureTimeout && results.isMajority(results.lossyCount) && d.isDelayingOthers(m):
 		return causeIntermittent

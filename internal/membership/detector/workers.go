@@ -212,7 +212,7 @@ func (d *Detector) judgeWorker(m *memberState, observers []uint32, isCoordinator
 	switch {
 	case results.isMajority(results.refusedCount) && !m.isReplaceable && !m.isLateWithOthers:
 		death.Cause = "its address refuses connections"
-	case age < d.getWorkerMaxAge(m):
+	case age < d.getWorkerMaxAge(m) || d.mayBeLateByOverload(m):
 	case isSilent:
 		death.Cause = fmt.Sprintf("it has not renewed its lease for %v", m.FailureTimeout)
 	case d.quorumTime < intervals.timeout/2: // This coordinator must have had time to grant a lease.
