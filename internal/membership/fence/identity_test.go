@@ -66,6 +66,19 @@ func TestDeviceOfAnAutomaticNodeMustNameItsOwnMachine(t *testing.T) {
 	}
 }
 
+// writeListingAgent returns an agent that has a status for testTarget while the file "plugs" names it, and that stops nothing.
+func writeListingAgent(t *testing.T, agentName, listCommand string) string {
+	t.Helper()
+	return writeScript(t, `input=$(cat)
+		case $input in
+		*action=metadata*) echo '<resource-agent name="`+agentName+`"><parameters><parameter name="plug"/></parameters>
+			<actions><action name="off"/><action name="status"/></actions></resource-agent>' ;;
+		*action=list*) `+listCommand+` ;;
+		*action=status*) grep -qx render-7 plugs && echo 'Status: ON' ;;
+		*) exit 1 ;;
+		esac`)
+}
+
 func TestOnlyAConfirmedDeletionIsAFence(t *testing.T) {
 	for name, test := range map[string]struct {
 		agentName, knownPlugs, laterPlugs, laterList string
@@ -81,14 +94,7 @@ func TestOnlyAConfirmedDeletionIsAFence(t *testing.T) {
 		"unverified listing": {"fence_gce", "render-7", "other", "echo other,", false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			agent := writeScript(t, `input=$(cat)
-				case $input in
-				*action=metadata*) echo '<resource-agent name="`+test.agentName+`"><parameters><parameter name="plug"/></parameters>
-					<actions><action name="off"/><action name="status"/></actions></resource-agent>' ;;
-				*action=list*) `+test.laterList+` ;;
-				*action=status*) grep -qx render-7 plugs && echo 'Status: ON' ;;
-				*) exit 1 ;;
-				esac`)
+			agent := writeListingAgent(t, test.agentName, test.laterList)
 			plugsPath := writeFile(t, filepath.Join(filepath.Dir(agent), "plugs"), test.knownPlugs)
 			unchecked := requirePrepared(t, Device{Agent: agent, Parameters: map[string]string{"plug": "{name}"}})
 			config := requirePrepared(t, Device{Agent: agent, Parameters: map[string]string{"plug": "{name}"}})
