@@ -84,7 +84,12 @@ func decodeEnvelope(data []byte) (message *Message, compressed []byte, err error
 		message, err = codec.DecodeJSON[Message](data)
 		return message, nil, err
 	}
-	message, compressed, err = codec.DecodeCBOR[Message](data)
+	head := data[:min(len(data), maxReportLength)]
+	message, rest, err := codec.DecodeCBOR[Message](head)
+	if err != nil && len(head) < len(data) {
+		return nil, nil, fmt.Errorf("it has %d bytes, and the limit for its kind is %d before a delta: %w", len(data), maxReportLength, err)
+	}
+	compressed = data[len(head)-len(rest):]
 	if err == nil && (!message.isCompact() || message.Role > view.RoleWorker || message.LogReport != nil || message.Response != nil ||
 		message.Update != nil && (message.Update.State != nil || len(message.Update.Changes) > 0)) {
 		err = errors.New("only a renewal or a grant of a server or worker may be encoded as CBOR")
