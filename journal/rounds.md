@@ -59,6 +59,6 @@ What is left are groups that the rack both masters and uses. They need a rebuild
 
 ## Checks
 
-`TestSeedsWithRacks` passed 12,000 new seeds before the change for promoted masters. Each of 23 mutations of the rounds and certificates is caught.
+`TestSeedsWithRacks` passed 12,000 new seeds before the change for promoted masters, and 9,000 after it. The other seeded tests passed 27,900. Each of 23 mutations of the rounds and certificates is caught.
 With 40 seeds for each pair of connection resets and a lossy node, in runs that were cut off after 280 s, 3 missed a limit on the wait before the changes to membership, and 4 after.
 Pinging every silent member after an election kept a cluster of 1,000 from recovering within 30 s, hence the bound of 64.
