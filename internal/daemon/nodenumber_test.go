@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 func TestClientsOfAnAutomaticWorkerLearnItsFinalNumber(t *testing.T) {
 	configs := createConfigs(t, 3)
 	settings := *configs[0]
+	settings.Seeds = slices.Clone(settings.Seeds) // Each daemon normalizes its own.
 	settings.Node, settings.IsNodeAutomatic, settings.Role = 0, true, view.RoleWorker
 	settings.Address, settings.Listen, settings.DataDirectory = config.Automatic, "127.0.0.1:0", t.TempDir()
 	settings.Socket.Path = filepath.Join(settings.DataDirectory, "socket")
