@@ -65,8 +65,11 @@ Expiring a negative entry needs the kernel's lock of the directory. A local crea
 that waited for the notification would stall other nodes until the timeout whenever two of them create files. A path walk checks the directory's permission
 before each entry, so the revocation only invalidates those attributes, and their next request waits for the notifications.
 
-A local call can still wait up to 1 s: it must have the kernel's lock before the notification, and check the permission after the invalidation. To make
+A local call can still wait for the timeout: it must have the kernel's lock before the notification, and check the permission after the invalidation. To make
 that rare, no name is cached for a call that creates one, or within 2 s of a conflict or a local change.
+
+It was not rare enough. With a timeout of 1 s, four nodes that each `stat` a missing name and then create it had 165 of 1,400 calls over 0.8 s, against 6 in da295f6.
+The mount cannot tell that permission check from one of a path walk, so missing names now last 0.1 s. That leaves 4 such calls, and the 10,000 failed `stat`s send 650 requests instead of 607.
 
 ## Listings
 

@@ -12,7 +12,7 @@
 //   - Attributes: Always
 //   - Existing directory entries: Except for 2 s after a conflict on the entry or its directory. Before Linux 6.2, the
 //     entry of a directory lasts only 20 ms
-//   - Missing names: Except for 2 s after a conflict on the directory, or a local change of it
+//   - Missing names: For 0.1 s, except for 2 s after a conflict on the directory, or a local change of it
 //   - Listings: Unless the directory was opened within 2 s of a conflict
 //   - Data of a file opened read-only: In the page cache. From Linux 6.6, not if it was opened within 2 s of a
 //     conflict

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 )
@@ -28,6 +27,9 @@ const (
 	maxMissingNamesPerDirectory = 2048
 	maxMissingNameCount         = 32768
 )
+
+// missingNameTimeout is short, because a creation that has the kernel's lock of the directory can wait that long for a flush.
+const missingNameTimeout = 100 * time.Millisecond
 
 // expiryProbeTimeout bounds the delay of a start by probeExpiry, which an automount can block. The probe then ends later.
 const expiryProbeTimeout = time.Second
@@ -84,7 +86,7 @@ func (c *missingNameCache) cacheName(from caller, name entryName, out *fuse.Entr
 		return false
 	}
 	defer pin.Unpin()
-	timeout := min(fs.getCacheTimeout(), mountlink.MaxCacheTimeout)
+	timeout := min(fs.getCacheTimeout(), missingNameTimeout)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if !c.hasRoom(directory) {
@@ -122,7 +124,7 @@ func (c *missingNameCache) addNames(directory *node, names ...string) *missingNa
 // listNames returns the negative entries of directory, and the time until they expire.
 func (c *missingNameCache) listNames(directory *node) (names []string, timeout time.Duration) {
 	if record := c.byDirectory[directory]; record != nil && !record.hasExpired() {
-		return slices.Collect(maps.Keys(record.names)), max(time.Until(record.deadline), mountlink.MaxCacheTimeout)
+		return slices.Collect(maps.Keys(record.names)), max(time.Until(record.deadline), missingNameTimeout)
 	}
 	return nil, 0
 }
