@@ -63,4 +63,5 @@ A joiner waits for any pending fence that shares its name, address or machine ID
 had run together. Two workers of one image with `plug = "{name}"` then fenced each other, so a name that a device uses is now unique.
 
 `missing_as_off` would also accept a mistyped plug, so a deletion counts only if the device knew the machine. Of the agents whose source was read, only two have a complete
-`list`. A renamed machine still looks deleted.
+`list`. That rule was built (9dea34dc) and removed again: a renamed machine looked deleted, and so counted as fenced while it ran. A wait for `fence ack` costs
+only time. A safe rule needs an agent that addresses the machine by an identity which a rename keeps, and a custom agent can do that.

@@ -116,10 +116,7 @@ func (c *coordinator) planSuccessions(d *draft, role view.Role) {
 		predecessor := replicated.Predecessor{
 			Member: member.Member, JoinVersion: member.JoinVersion, JoinEpoch: member.JoinEpoch, FailureTimeout: member.FailureTimeout,
 		}
-		config := join.Join.Fence
-		config.InheritTraits(member.Fence)
 		c.admitNode(d, join)
-		d.FindMember(d.LastMemberID).Fence = &config
 		predecessor.Successor = d.LastMemberID
 		d.FindMember(predecessor.Successor).Predecessor = predecessor
 		*records = replicated.DeleteMember(*records, predecessor.ID)

@@ -86,8 +86,6 @@ type Traits struct {
 	HasPowerOn bool `json:"has_power_on,omitempty"`
 	// ReservationProgram reads the SCSI reservation that the agent relies on, or is empty.
 	ReservationProgram string `json:"reservation_program,omitempty"`
-	// KnowsMachine is set by CheckOwnPower if the device has reported the machine as on, and can confirm its deletion.
-	KnowsMachine bool `json:"knows_machine,omitempty"`
 }
 
 // Config says how one node is fenced.

@@ -66,49 +66,28 @@ func TestDeviceOfAnAutomaticNodeMustNameItsOwnMachine(t *testing.T) {
 	}
 }
 
-// writeListingAgent returns an agent that has a status for testTarget while the file "plugs" names it, and that stops nothing.
-func writeListingAgent(t *testing.T, agentName, listCommand string) string {
+// fenceMissingMachine fences testTarget through an agent that had a status for it, and now lists only another name.
+func fenceMissingMachine(t *testing.T) error {
 	t.Helper()
-	return writeScript(t, `input=$(cat)
+	agent := writeScript(t, `input=$(cat)
 		case $input in
-		*action=metadata*) echo '<resource-agent name="`+agentName+`"><parameters><parameter name="plug"/></parameters>
+		*action=metadata*) echo '<resource-agent name="fence_vmware_rest"><parameters><parameter name="plug"/></parameters>
 			<actions><action name="off"/><action name="status"/></actions></resource-agent>' ;;
-		*action=list*) `+listCommand+` ;;
+		*action=list*) sed 's/$/,/' plugs ;;
 		*action=status*) grep -qx render-7 plugs && echo 'Status: ON' ;;
 		*) exit 1 ;;
 		esac`)
+	plugsPath := writeFile(t, filepath.Join(filepath.Dir(agent), "plugs"), "render-7\n")
+	config := requirePrepared(t, Device{Agent: agent, Parameters: map[string]string{"plug": "{name}"}})
+	if err := CheckOwnPower(t.Context(), config, testTarget, slog.New(slog.DiscardHandler)); err != nil {
+		t.Fatal(err)
+	}
+	writeFile(t, plugsPath, "other\n")
+	return RunAgents(t.Context(), config, testTarget)
 }
 
-func TestOnlyAConfirmedDeletionIsAFence(t *testing.T) {
-	for name, test := range map[string]struct {
-		agentName, knownPlugs, laterPlugs, laterList string
-		isFenced                                     bool
-	}{
-		"deleted":            {"fence_vmware_rest", "render-7", "other", "echo other,", true},
-		"mistyped plug":      {"fence_vmware_rest", "other", "other", "echo other,", false},
-		"failing status":     {"fence_vmware_rest", "render-7", "other", "echo other,; echo Render-7,", false},
-		"listed late":        {"fence_vmware_rest", "render-7", "other", "seq 20000 | sed 's/$/,/'; echo render-7,", false},
-		"incomplete list":    {"fence_vmware_rest", "render-7", "render-7", "echo other,", false},
-		"failing list":       {"fence_vmware_rest", "render-7", "other", "echo other,; exit 1", false},
-		"lost permissions":   {"fence_vmware_rest", "render-7", "other", "true", false},
-		"unverified listing": {"fence_gce", "render-7", "other", "echo other,", false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			agent := writeListingAgent(t, test.agentName, test.laterList)
-			plugsPath := writeFile(t, filepath.Join(filepath.Dir(agent), "plugs"), test.knownPlugs)
-			unchecked := requirePrepared(t, Device{Agent: agent, Parameters: map[string]string{"plug": "{name}"}})
-			config := requirePrepared(t, Device{Agent: agent, Parameters: map[string]string{"plug": "{name}"}})
-			if err := CheckOwnPower(t.Context(), config, testTarget, slog.New(slog.DiscardHandler)); err != nil {
-				t.Fatal(err)
-			}
-			writeFile(t, plugsPath, test.laterPlugs)
-			if RunAgents(t.Context(), unchecked, testTarget) == nil {
-				t.Error("a device that has never reported the machine has confirmed its fence")
-			}
-			unchecked.InheritTraits(&config)
-			if err := RunAgents(t.Context(), unchecked, testTarget); (err == nil) != test.isFenced {
-				t.Errorf("RunAgents = %v, expected a fence: %t", err, test.isFenced)
-			}
-		})
+func TestRenamedMachineIsNotTakenForDeleted(t *testing.T) {
+	if fenceMissingMachine(t) == nil {
+		t.Error("the fence of a renamed machine has succeeded, and nothing has stopped it")
 	}
 }

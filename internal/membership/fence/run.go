@@ -1,12 +1,10 @@
 package fence
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net"
 	"regexp"
@@ -147,9 +145,7 @@ func (d Device) fenceTarget(ctx context.Context, target Target) (mayBeSuspended 
 		action = actionOff
 	}
 	output, err := d.runAction(ctx, action, target)
-	if err != nil && d.confirmDeletion(ctx, target) {
-		return true, nil // There is nothing to power on.
-	} else if err != nil {
+	if err != nil {
 		return false, err
 	}
 	if d.Group != "" && strings.Contains(output, rebootMessage) {
@@ -172,16 +168,6 @@ func (d Device) runAction(ctx context.Context, action string, target Target) (ou
 		return output, fmt.Errorf("%w%s", err, quoteOutput(d.sanitizeOutput(ctx, output, target)))
 	}
 	return output, nil
-}
-
-// scanAction runs the agent once, and passes each line of its standard output to handleLine.
-func (d Device) scanAction(ctx context.Context, action string, target Target, handleLine func(string)) error {
-	var output bytes.Buffer
-	err := runProgramWithOutputs(ctx, []string{d.Agent}, d.formatInput(action, target), target, d.getTimeout(), &output, io.Discard)
-	for line := range strings.Lines(output.String()) {
-		handleLine(line)
-	}
-	return err
 }
 
 // formatInput returns the agent's standard input. The last duplicate of a key

@@ -46,7 +46,6 @@ func (d Device) CheckStatus(ctx context.Context, target Target) error {
 // CheckOwnPower returns an error if all devices of a group, besides storage agents, report that target,
 // which is this machine, is off.
 // A device that fails is only logged: many BMCs cannot be reached from their own machine.
-// It sets Traits.KnowsMachine in the elements of config.Devices, which no other goroutine may use.
 func CheckOwnPower(ctx context.Context, config Config, target Target, logger *slog.Logger) error {
 	ctx, cancel := withKillTimeout(ctx, selfCheckTimeout)
 	defer cancel()
@@ -54,12 +53,11 @@ func CheckOwnPower(ctx context.Context, config Config, target Target, logger *sl
 }
 
 func checkPowerGroups(ctx context.Context, config Config, target Target, logger *slog.Logger) error {
-	index := -1
 	for _, group := range config.listGroups() {
 		var offError error
 		mayHavePower := false
 		for _, device := range group {
-			if index++; device.Traits.StatusAction != actionStatus || device.Traits.NeedsUnfencing ||
+			if device.Traits.StatusAction != actionStatus || device.Traits.NeedsUnfencing ||
 				device.getAgentName() == simulatedAgent {
 				continue
 			}
@@ -68,7 +66,7 @@ func checkPowerGroups(ctx context.Context, config Config, target Target, logger 
 				offError = fmt.Errorf("fence device %q: %w", device, err)
 				continue
 			}
-			mayHavePower, config.Devices[index].Traits.KnowsMachine = true, err == nil && device.listsAllMachines()
+			mayHavePower = true
 			if err != nil {
 				logger.Warn("cannot read this node's power state from this machine", "device", device, "error", err)
 			}
