@@ -56,7 +56,8 @@ var mutations = []mutation{
 	{"epoch in sequence numbers", "requester/request.go", "uint32(cell), lock.sequence.Load()", "uint32(cell), lock.sequence.Load()&(1<<33-1)"},
 	{"epoch increase", "node/clock.go", "max(n.Network.Clock, first)", "max(n.Network.Clock, 1<<view.CounterBits)"},
 	{"Lamport clock", "network/input.go", "m.network.Clock = max(m.network.Clock, clock)", ""},
-	{"frames wait for their view", "node/clock.go", "GetEpoch(clock) <= h.View.Epoch && ", ""},
+	// On a server the clock's limit is within the view's epoch, so it holds those frames back too.
+	{"frames wait for their view", "node/clock.go", "GetEpoch(clock) <= h.View.Epoch && hasWorkers && clock < h.clock.limit", "hasWorkers"},
 	{"lease check", "node/clock.go", "n.Now < n.LeaseDeadline && ", ""},
 	{"duplicate skipping", "link/link.go", "l.duplicateCount = received - start", "l.duplicateCount = 0"},
 	{"verified flag", "requester/locate.go", "case location.has(isVerified):", "case true:"},
