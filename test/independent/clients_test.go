@@ -175,9 +175,14 @@ func (client *clientProcess) readReplies(output io.Reader) {
 	}
 }
 
-// recordKill must precede the signal that ends the client.
+// recordKill must precede the signal that ends the client. The checker extends the client's holds to the event's time,
+// so a process that its daemon has already evicted and killed gets none.
 func (client *clientProcess) recordKill() {
-	client.recordEvent(event{Type: eventKill, Client: client.settings.Name})
+	killTime := readClock()
+	if !client.settings.IsEmbedded && client.hasEnded() {
+		return
+	}
+	client.recordEvent(event{Type: eventKill, Time: killTime, Client: client.settings.Name})
 	client.isKilled.Store(true)
 }
 

@@ -51,6 +51,16 @@ func (p *process) isRunning() bool {
 	}
 }
 
+// hasEnded reports whether no thread of the process can run. isRunning stays true for longer, until onExit has returned.
+func (p *process) hasEnded() bool {
+	for _, stat := range readThreadFiles(p.command.Process.Pid, "stat") {
+		if state, _ := parseStat(stat); state != "Z" && state != "X" {
+			return p.command.Process.Signal(syscall.Signal(0)) != nil // Its ID may have been reused.
+		}
+	}
+	return true
+}
+
 func (p *process) waitForExit(timeout time.Duration) bool {
 	select {
 	case <-p.exited:
@@ -191,5 +201,25 @@ func TestChildrenAreFound(t *testing.T) {
 		return len(listed) == 2 && slices.Equal(slices.Sorted(slices.Values(listed)), slices.Sorted(slices.Values(scanned)))
 	}) {
 		t.Fatalf("listChildren returned %v and scanChildren %v, expected the same two processes", listed, scanned)
+	}
+}
+
+func TestKillOfAnEndedClientIsNotRecorded(t *testing.T) {
+	isReaped, mayReturn := make(chan struct{}), make(chan struct{})
+	started, err := startProcess(exec.Command("sleep", "600"), filepath.Join(t.TempDir(), "log"), func() {
+		close(isReaped)
+		<-mayReturn
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer close(mayReturn)
+	killCount := 0
+	client := &clientProcess{process: started, recordEvent: func(event) { killCount++ }}
+	client.recordKill()
+	started.sendSignal(syscall.SIGKILL)
+	<-isReaped
+	if client.recordKill(); killCount != 1 {
+		t.Errorf("%d kills were recorded, expected only that of the running process", killCount)
 	}
 }
