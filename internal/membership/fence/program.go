@@ -3,7 +3,6 @@ package fence
 import (
 	"context"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -39,13 +38,6 @@ func runProgram(
 	ctx context.Context, arguments []string, input string, target Target, timeout time.Duration,
 ) (string, error) {
 	var output limitedBuffer
-	err := runProgramWithOutputs(ctx, arguments, input, target, timeout, &output, &output)
-	return output.getText(), err
-}
-
-func runProgramWithOutputs(
-	ctx context.Context, arguments []string, input string, target Target, timeout time.Duration, stdout, stderr io.Writer,
-) error {
 	ctx, cancel := withKillTimeout(ctx, timeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
@@ -55,7 +47,7 @@ func runProgramWithOutputs(
 		"LOFTLOCK_NODE_ADDRESS="+target.Address,
 		"LOFTLOCK_MACHINE_ID="+target.MachineID,
 		fmt.Sprint("LOFTLOCK_INCARNATION=", target.Incarnation))
-	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(input), stdout, stderr
+	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(input), &output, &output
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	command.WaitDelay = pipeTimeout
@@ -70,7 +62,7 @@ func runProgramWithOutputs(
 	case ctx.Err() != nil:
 		err = context.Cause(ctx)
 	}
-	return err
+	return output.getText(), err
 }
 
 // limitedBuffer keeps the first maxOutputBytes bytes that are written to it.
