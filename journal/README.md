@@ -64,6 +64,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [Voters that restart on stale disks](stale-voter-disks.md)
 - [Succession in the view](succession.md)
 - [Voters follow racks and sites](voter-placement.md)
+- [Membership of 1,600 workers](workers-membership.md)
 
 ## Clients, paths and commands
 
