@@ -73,11 +73,12 @@ The mount cannot tell that permission check from one of a path walk, so missing 
 
 ## Listings
 
-The kernel's own check compares the modification time, which `rsync -a` and `tar` restore. So a revocation drops the pages, once each receiver of a reply has added it.
-The first version took a thread in state `S` for one that had. One of 1,800 races then showed a stale listing, at a load average above 100. My first guess was a receiver
-that waits for a page lock for over 50 ms, but 5,760 instrumented races had none. The remaining explanation is that a woken thread sets its state again before it tests its
-condition, and was preempted there. `/proc/TID/syscall` waits until a thread has left the run queue, so the wait now reads that too. The failure has not
-recurred, but it was never reproduced either.
+A kernel cache of listings was built (d494c21f) and removed. It saved a third of a warm `find`'s requests, and each repeated `opendir` on NFS. The kernel's own check compares the
+modification time, which `rsync -a` and `tar` restore, so a revocation dropped the pages once each receiver of a reply had added it. One of 1,800 races showed a stale listing. I first guessed at a
+receiver that waits for a page lock, but 5,760 instrumented races had none. I then guessed at a preempted thread that only appears to sleep, and waited for that too (687e95ab). After thousands of clean races
+it failed again under the race detector. The cause is unknown, and a wrong listing is worse than the requests. That commit's `TestCacheBesideReplyInTransit/listing` is the reproduction.
+
+The figures of this page for Python, `find` and the repeated `ls -l` on NFS were measured with that cache. Without it, each repeated listing sends its `READDIR` requests again, and one `GETATTR` on NFS.
 
 The test of a failed mount also found that da295f6 released its locks at once after `umount -f`, when the kernel refuses notifications and keeps its attributes.
 

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The kernel serves most reads of a cached file or listing itself, and each open of a network source is a round trip. So a
+// The kernel serves most reads of a cached file itself, and each open of a network source is a round trip. So a
 // handle may open the source only for its first request.
 
 // deferredOpen is the part of a handle that has started without a descriptor.

@@ -138,23 +138,9 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 		if fs.mustReopenDirectory(&in.InHeader, target) {
 			return unix.ESTALE
 		}
-		out.OpenFlags = fs.selectListingFlags(&in.InHeader, target)
-		opened := &handle{
-			node: target, descriptor: noDescriptor, threadID: in.Pid, cachesListing: out.OpenFlags&fuse.FOPEN_CACHE_DIR != 0,
-		}
-		const flags = unix.O_RDONLY | unix.O_DIRECTORY | unix.O_CLOEXEC
-		var err error
-		switch {
-		case out.OpenFlags&fuse.FOPEN_KEEP_CACHE == 0 || fs.owner.Uid != 0: // A later chmod could refuse that user's open.
-			opened.descriptor, err = unix.Open(target.getPath(), flags, 0)
-		case fs.source.isNFS: // The client caches the server's answer for each user.
-			err = unix.Faccessat(unix.AT_FDCWD, target.getPath(), unix.R_OK, unix.AT_EACCESS)
-			opened.deferred = &deferredOpen{flags: flags, user: fs.readCredentials(in.Caller)}
-		default:
-			opened.deferred = &deferredOpen{flags: flags}
-		}
+		descriptor, err := unix.Open(target.getPath(), unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 		if err == nil {
-			out.Fh = fs.addHandle(opened)
+			out.Fh = fs.addHandle(&handle{node: target, descriptor: descriptor, threadID: in.Pid})
 		}
 		return err
 	})
@@ -171,21 +157,14 @@ var direntBuffers = sync.Pool{New: func() any { return new(direntBuffer) }}
 // ReadDir implements fuse.RawFileSystem. The kernel serializes the calls for one handle.
 func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	opened := fs.getHandle(in.Fh)
-	fs.removeListingReceiver(opened.node, in.Pid)
 	return toStatus(fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
-		if opened.cachesListing {
-			defer fs.addListingReceiver(opened.node, in.Pid)
-		}
 		return fs.readEntries(opened, in, out)
 	}, claimMeta(opened.node, loftlock.PR)))
 }
 
 // readEntries needs the meta lock of the directory.
 func (fs *fileSystem) readEntries(opened *handle, in *fuse.ReadIn, out *fuse.DirEntryList) error {
-	descriptor, err := opened.getDescriptor()
-	if err != nil {
-		return err
-	}
+	descriptor := opened.descriptor
 	if _, err := unix.Seek(descriptor, int64(in.Offset), io.SeekStart); err != nil {
 		var stat unix.Statx_t
 		if readStat(descriptor, "", &stat) == nil && stat.Nlink == 0 {

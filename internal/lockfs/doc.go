@@ -13,7 +13,7 @@
 //   - Existing directory entries: Except for 2 s after a conflict on the entry or its directory. Before Linux 6.2, the
 //     entry of a directory lasts only 20 ms
 //   - Missing names: For 0.1 s, except for 2 s after a conflict on the directory, or a local change of it
-//   - Listings: Unless the directory was opened within 2 s of a conflict
+//   - Listings: None
 //   - Data of a file opened read-only: In the page cache. From Linux 6.6, not if it was opened within 2 s of a
 //     conflict
 //   - read and write on a file opened for writing: None, so use large buffers. Before Linux 6.6, a file opened

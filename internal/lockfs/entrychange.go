@@ -332,13 +332,10 @@ func (c *entryChange) apply() error {
 	}
 	for _, next := range c.entries {
 		if next.parentID != next.parent.id {
-			fs.discardDirectoryCaches(next.parent)
+			fs.discardMissingNames(next.parent)
 		}
 		fs.discardOvertakenAttributes(next.parent)
 		if next.child != nil {
-			if c.isRename() {
-				fs.dropListing(next.child) // It has the inode number of "..".
-			}
 			fs.discardOvertakenAttributes(next.child)
 		}
 		err = errors.Join(err, fs.publishDirectoryChange(next.parent))

@@ -156,7 +156,7 @@ func (fs *fileSystem) finishRequest(request fusedev.Request, errno unix.Errno) e
 		return nil
 	}
 	if (isChangeOfAlias || isFailedCreation) && target.isDirectory() {
-		fs.discardDirectoryCaches(target)
+		fs.discardMissingNames(target)
 	}
 	if isChangeOfAlias {
 		fs.invalidateInode(target, attributesOnly, 0)

@@ -124,11 +124,6 @@ func (fs *fileSystem) listRecentReplies() (replies []entryReply) {
 		replies = append(replies, record.replies...)
 	}
 	for _, target := range fs.nodesByID {
-		if target.listing != nil {
-			for threadID := range target.listing.receivers {
-				replies = append(replies, entryReply{threadID: threadID})
-			}
-		}
 		if target.names.hasEntries() {
 			replies = append(replies, target.names.replies...)
 		}

@@ -24,13 +24,11 @@ const (
 type handle struct {
 	node *node
 	// descriptor must be read with getDescriptor, unless the handle is writable. Then deferred is nil.
-	descriptor int
-	deferred   *deferredOpen
-	// cachesListing says that the kernel adds the replies of a directory's handle to its listing.
-	cachesListing bool
-	accessMode    uint32
-	isExecution   bool
-	pin           openPin
+	descriptor  int
+	deferred    *deferredOpen
+	accessMode  uint32
+	isExecution bool
+	pin         openPin
 	// threadID has opened the file.
 	threadID uint32
 	// copiedTime is set if descriptor is a copy of a program, which had that modification time.
@@ -56,6 +54,7 @@ func (fs *fileSystem) addHandle(opened *handle) uint64 {
 func (fs *fileSystem) insertHandle(id uint64, opened *handle) {
 	fs.addReference(opened.node)
 	opened.node.handleCount++
+	opened.node.wasListed = opened.node.isDirectory()
 	if opened.isWritable() {
 		opened.node.writableCount++
 	}
@@ -156,9 +155,7 @@ func (fs *fileSystem) releaseHandle(id uint64) {
 	if opened.isWritable() {
 		opened.node.writableCount--
 	}
-	if opened.node.handleCount--; opened.node.handleCount == 0 {
-		opened.node.closeListing()
-	}
+	opened.node.handleCount--
 	fs.closeData(opened)
 	fs.mutex.Unlock()
 	opened.close()

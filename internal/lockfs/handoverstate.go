@@ -90,7 +90,6 @@ type savedNode struct {
 	EntryTimeout       time.Duration
 	MissingNames       []string
 	MissingNameTimeout time.Duration
-	HasListing         bool
 
 	Size      savedSize
 	LastWrite *savedWrite
@@ -136,7 +135,6 @@ type savedHandle struct {
 	IsExecution          bool
 	CopiedTime           *unix.StatxTimestamp
 	WritebackStatus      fuse.Status
-	CachesListing        bool
 	// OpenFlags and OpenUser are those of a deferred open, if Descriptor is noDescriptor.
 	OpenFlags int
 	OpenUser  savedCredentials

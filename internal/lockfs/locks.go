@@ -264,7 +264,7 @@ func (fs *fileSystem) handleRevocation(entry *lockcache.Entry, reason lockcache.
 		if key.slot == writeSlot {
 			fs.releaseData(key.node)
 		} else if key.node.isDirectory() {
-			fs.discardDirectoryCaches(key.node)
+			fs.discardMissingNames(key.node)
 		}
 		key.node.names.lastChange.Load().prepareRelease()
 		fs.invalidateAttributes(key)

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 )
 
@@ -192,12 +191,15 @@ func (c *missingNameCache) waitForFlush(from caller, target *node) (hasWaited bo
 	if ended == nil {
 		return false, nil
 	}
-	// A listing uses no entry, and has the lock that the flush needs.
-	if number, _, isKnown := callerinfo.ReadCallArguments(from.threadID); isKnown && number == unix.SYS_GETDENTS64 {
-		return false, nil
-	}
 	if err := from.waitForChannel(c.fs.lifetime, *ended); err != nil {
 		return false, err
 	}
 	return true, context.Cause(c.fs.lifetime)
+}
+
+// discardMissingNames is for a change of directory that the kernel does not apply to its own inode.
+func (fs *fileSystem) discardMissingNames(directory *node) {
+	if fs.missing.startFlush(directory) {
+		fs.invalidateInode(directory, attributesOnly, 0)
+	}
 }

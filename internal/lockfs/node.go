@@ -77,6 +77,7 @@ type node struct {
 	isPruned     bool
 	isPrefetched bool // kept until the first lookup
 	wasOpened    bool
+	wasListed    bool
 	// wasUnlinked makes the last reference close descriptor.
 	wasUnlinked bool
 	// pathCheck belongs to pathCheckCache.
@@ -86,7 +87,6 @@ type node struct {
 	locks       [slotCount]atomic.Pointer[lockcache.Entry]
 	cache       kernelCache
 	names       cachedNames
-	listing     *cachedListing
 	location    location
 	size        kernelSize
 	source      *sourceCache // nil unless the source is NFS

@@ -108,9 +108,6 @@ func (r *tableRestorer) restoreNode(saved *savedNode) {
 	if len(saved.MissingNames) > 0 {
 		r.fs.missing.addNames(target, saved.MissingNames...).extendDeadline(saved.MissingNameTimeout)
 	}
-	if saved.HasListing {
-		target.getListing()
-	}
 	if write := saved.LastWrite; write != nil {
 		target.lastWrite = &writeRequest{
 			threadCall: write.Call.restore(), accountedBytes: write.AccountedBytes, mayContinue: true,
@@ -180,13 +177,11 @@ func (r *tableRestorer) restoreHandle(saved savedHandle) error {
 	fs, target := r.fs, r.nodes[saved.NodeID]
 	opened := &handle{
 		node: target, descriptor: r.getDescriptor(saved.Descriptor), accessMode: saved.AccessMode, threadID: saved.ThreadID,
-		isExecution: saved.IsExecution, copiedTime: saved.CopiedTime, writebackStatus: saved.WritebackStatus, cachesListing: saved.CachesListing,
+		isExecution: saved.IsExecution, copiedTime: saved.CopiedTime, writebackStatus: saved.WritebackStatus,
 	}
 	if opened.descriptor == noDescriptor {
 		opened.deferred = &deferredOpen{flags: saved.OpenFlags, user: saved.OpenUser.restore()}
-		if target.source != nil {
-			target.addDeferredHandle(opened)
-		}
+		target.addDeferredHandle(opened)
 	}
 	fs.insertHandle(saved.ID, opened)
 	if target.isDirectory() {

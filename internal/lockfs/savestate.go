@@ -95,7 +95,7 @@ func (s *tableSaver) saveHandle(id uint64, opened *handle) savedHandle {
 	saved := savedHandle{
 		ID: id, NodeID: opened.node.id, Descriptor: s.addDescriptor(opened.descriptor), AccessMode: opened.accessMode,
 		ThreadID: opened.threadID, CopiedTime: opened.copiedTime, WritebackStatus: opened.writebackStatus,
-		IsExecution: opened.isExecution, CachesListing: opened.cachesListing,
+		IsExecution: opened.isExecution,
 	}
 	if open := opened.deferred; open != nil {
 		saved.OpenFlags, saved.OpenUser = open.flags, open.user.save()
@@ -131,7 +131,6 @@ func (s *tableSaver) saveNode(target *node) savedNode {
 		}
 	}
 	saved.MissingNames, saved.MissingNameTimeout = s.fs.missing.listNames(target)
-	saved.HasListing = target.listing != nil
 	if watch := target.location.watch; watch != nil {
 		saved.Watcher = new(watch.user.save())
 	}

@@ -126,7 +126,7 @@ func (p *scanPrefetcher) listEntries(directory *node) (entries []scanorder.Entry
 	pins, isPinned := fs.tryPinLocks(required)
 	defer pins.unpinAll()
 	fs.mutex.Lock()
-	isListed := directory.listing != nil || directory.handleCount > 0
+	isListed := directory.wasListed
 	fs.mutex.Unlock()
 	var stat unix.Statx_t
 	if !isPinned || !isListed && (readStat(directory.descriptor, "", &stat) != nil || stat.Size > maxUnlistedScanBytes) {

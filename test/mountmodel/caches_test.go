@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -31,7 +30,6 @@ type cacheProbe struct {
 
 var cacheProbes = []cacheProbe{
 	{"missing-name", openNameProbe, createNewFile},
-	{"listing", openListingProbe, createNewFile},
 	{"attributes", openAttributeProbe, func(directory string) error { return unix.Truncate(directory+"/old", 1) }},
 }
 
@@ -58,20 +56,6 @@ func openNameProbe(t *testing.T, directory string) func() (bool, error) {
 			return false, nil
 		}
 		return true, err
-	}
-}
-
-func openListingProbe(t *testing.T, directory string) func() (bool, error) {
-	descriptor, buffer := openDescriptor(t, directory, unix.O_DIRECTORY), make([]byte, 4096)
-	return func() (bool, error) {
-		var names []string
-		_, err := unix.Seek(descriptor, 0, 0)
-		for length := 1; length > 0 && err == nil; {
-			if length, err = unix.Getdents(descriptor, buffer); err == nil {
-				_, _, names = unix.ParseDirent(buffer[:length], -1, names)
-			}
-		}
-		return slices.Contains(names, "new"), err
 	}
 }
 

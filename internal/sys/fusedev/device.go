@@ -36,7 +36,6 @@ const (
 	OpcodeGetXAttr    Opcode = 22
 	OpcodeFlush       Opcode = 25
 	OpcodeInit        Opcode = 26
-	OpcodeReadDir     Opcode = 28
 	OpcodeSetLock     Opcode = 32
 	OpcodeSetLockWait Opcode = 33
 	OpcodeCreate      Opcode = 35
