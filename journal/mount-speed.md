@@ -79,6 +79,7 @@ receiver that waits for a page lock, but 5,760 instrumented races had none. I th
 it failed again under the race detector. The cause is unknown, and a wrong listing is worse than the requests. That commit's `TestCacheBesideReplyInTransit/listing` is the reproduction.
 
 The figures of this page for Python, `find` and the repeated `ls -l` on NFS were measured with that cache. Without it, each repeated listing sends its `READDIR` requests again, and one `GETATTR` on NFS.
+Python then sent 2,350 requests when cold and 1,940 when warm, in one run.
 
 The test of a failed mount also found that da295f6 released its locks at once after `umount -f`, when the kernel refuses notifications and keeps its attributes.
 
