@@ -130,7 +130,8 @@ func recordEpoch(c *replicated.Change) {
 			demotedEpoch = c.WorkerVersion
 		}
 		if member.HasPredecessor() && !member.Predecessor.IsDemoted() {
-			member.Predecessor.DemotedEpoch = demotedEpoch
+			// The same change may have promoted the worker.
+			member.Predecessor.DemotedEpoch, member.Predecessor.PromotedEpoch = demotedEpoch, min(member.Predecessor.PromotedEpoch, demotedEpoch-1)
 		}
 	}
 	for index := range c.Departures {

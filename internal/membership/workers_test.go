@@ -518,7 +518,8 @@ func TestRandomFaultsWithWorkers(t *testing.T) {
 			f.startProcess(replacement)
 		}
 	}
-	runEachSeed(t, nil, *seedCount/2, func(t *testing.T, seed uint64) {
+	// In this seed, one change promotes a worker and admits its successor.
+	runEachSeed(t, []uint64{6660125}, *seedCount/2, func(t *testing.T, seed uint64) {
 		runRandomFaults(t, firstWorkerSeed+seed, seed%8 == 0, replaceWorker, replaceWorker, loseWorkers, loseWorkers, cutSite, injectStall, injectStall, (*faultInjector).injectStop)
 	})
 }
