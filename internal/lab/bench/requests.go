@@ -403,7 +403,8 @@ func (a *analysis) summarizeRecoveries(summaries []*sessionSummary) {
 		node, backlogEnd := summary.session.Node, time.Duration(0)
 		for index, current := range a.recoveries {
 			backlogEnd = max(backlogEnd, summary.backlogEnds[index])
-			if node != current.node && summary.session.AliveUntil > current.endTime && backlogEnd > 0 {
+			// A survivor without a waiting request has recovered at the fence.
+			if node != current.node && summary.session.AliveUntil > current.endTime {
 				endTimes[index] = max(endTimes[index], backlogEnd)
 				a.recoveryDurations[node] = max(a.recoveryDurations[node], max(backlogEnd, current.fenceTime)-current.failureTime)
 			}
