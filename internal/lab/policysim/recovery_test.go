@@ -52,7 +52,7 @@ func TestHeavyMasterDiesUnderTightCaps(t *testing.T) {
 		for _, test := range []struct {
 			baseline      experiment.Baseline
 			bufferPercent int64
-		}{{"", 0}, {"", 16}, {experiment.MemoryBlind, 16}} {
+		}{{"", 0}, {"", 16}, {"", 17}, {experiment.MemoryBlind, 17}} {
 			if test.bufferPercent != 0 && slices.Contains(shapesWithoutOverflow, names) {
 				continue
 			}
