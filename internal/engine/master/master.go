@@ -45,6 +45,8 @@ type Counters struct {
 	// MigrationCounts counts the groups that have left, and MigrationPause sums the time for which they were frozen.
 	MigrationCounts [placement.TriggerCount]uint64
 	MigrationPause  time.Duration
+	// AcceptedOfferCount counts the migrations that the node has accepted as their target.
+	AcceptedOfferCount uint64
 	// OutgoingCount and OutgoingCells describe the migrations of which the node is the source.
 	OutgoingCount, OutgoingCells int
 }

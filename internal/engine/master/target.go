@@ -29,6 +29,7 @@ func (m *Master) handleOffer(sender view.MemberID, message peer.Offer) {
 			token:         message.Token,
 			reservedCells: int(message.CellCount) + announcementCells,
 		})
+		m.Counters.AcceptedOfferCount++
 		network.Send(m.Network, sender, peer.Accept{MigrationID: message.MigrationID})
 	}
 }

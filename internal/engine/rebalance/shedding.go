@@ -53,6 +53,8 @@ type sheddingState struct {
 	budget placement.Budget
 	// lowestBytes is the node's lowest usage since the decision.
 	lowestBytes int64
+	// operationCount and acceptedOfferCount are the node's counters at the decision.
+	operationCount, acceptedOfferCount uint64
 	// progressAt is when the trigger began or last moved a group.
 	progressAt                time.Duration
 	rejectionCount, moveCount int
@@ -120,10 +122,21 @@ func (r *Rebalancer) isCloseToRefusal(percent int64) bool {
 func (r *Rebalancer) CheckGrowth() {
 	shedding, usedBytes := &r.shedding, r.Memory.GetUsedBytes()
 	shedding.lowestBytes = min(shedding.lowestBytes, usedBytes)
-	if usedBytes > max(r.Memory.Shed, shedding.lowestBytes+r.CapBytes/capPerGrowthStep) {
+	if usedBytes > max(r.Memory.Shed, shedding.lowestBytes+r.CapBytes/capPerGrowthStep) && !r.isGrowthFromMigrations() {
 		r.updateShedding()
 		r.renewSearchBudget()
 	}
+}
+
+// isGrowthFromMigrations reports whether the node has accepted an offer and served no operation since the decision.
+// Such growth waits for the next operation or housekeeping. Otherwise each migration
+// between nodes near their shed levels would trigger another at its target.
+func (r *Rebalancer) isGrowthFromMigrations() bool {
+	return r.master.Counters.AcceptedOfferCount != r.shedding.acceptedOfferCount && r.countOperations() == r.shedding.operationCount
+}
+
+func (r *Rebalancer) countOperations() uint64 {
+	return r.Activity.Client.Count + r.Activity.Master.Count
 }
 
 func (r *Rebalancer) updateShedding() {
@@ -154,6 +167,7 @@ func (r *Rebalancer) updateShedding() {
 		shedding.endPause()
 	}
 	shedding.Shedding, shedding.lowestBytes = next, r.Memory.GetUsedBytes()
+	shedding.operationCount, shedding.acceptedOfferCount = r.countOperations(), r.master.Counters.AcceptedOfferCount
 }
 
 // requestRebalance asks one member for groups while the node is far below its share, as after it has joined.
