@@ -112,6 +112,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [The rewritten engine against the release](release-comparison.md)
 - [Where the time goes](roofline.md)
 - [Runs on separate machines](separate-machines.md)
+- [The studio's steady figures after workers and racks](steady-comparison-with-workers.md)
 - [Finding the holders of a dead master's groups](survey.md)
 - [Takeover, combining and restarts at full size](takeover-at-scale.md)
 - [Where the time goes on a farm of 2,000 nodes](time-breakdown-farm.md)

@@ -70,3 +70,5 @@ for the locks and connections, on 936 vCPUs. A silent node keeps its locks for `
   took 58 cores at 155,000 operations a second on average, where the studio's take 18 at 248,000. Few requests share a packet, and credit is reserved for each
   peer. One pool of credit, and relays for the workers, are the next steps.
 - The coordinator took 22% and 29% of a core. An idle worker had up to 33.7 MiB resident, and a loaded one 47.5 MiB.
+
+The two rows on waiting requests leave out any survivor that had none at the fence. The benchmark now counts those as recovered at the fence.
