@@ -17,6 +17,7 @@ linters:
     - errname
     - errorlint
     - fatcontext
+    - forbidigo
     - gocheckcompilerdirectives
     - gocognit
     - gocritic
@@ -37,6 +38,11 @@ linters:
   settings:
     errcheck:
       check-type-assertions: true
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^(testing\.\w+|\w+\.fixture)\.Logf?$
+          msg: a marked test takes this output for a failure; use knownissue.Logf
     gocognit:
       min-complexity: 40
     gosec:
@@ -66,6 +72,9 @@ linters:
       - path: internal/engine/arena/
         linters: [gosec, govet]
         text: "G103|unsafeptr"
+      # Only these packages have marked tests whose output differs between runs.
+      - path-except: ^(test|test/independent|internal/lockfs|internal/command/lockrun|pathlock)/[^/]+$
+        linters: [forbidigo]
       # Tests write executable scripts.
       - path: _test\.go
         linters: [gosec]

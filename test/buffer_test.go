@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
@@ -140,7 +141,7 @@ func TestStalledConnectionsTakeASmallPartOfTheCap(t *testing.T) {
 			checkService()
 			growthBytes := status.Process.PeakResidentBytes - idle.Process.ResidentBytes
 			chargedBytes := status.Engine.PeakBytes - idle.Engine.PeakBytes
-			t.Logf("resident memory grew by %d KiB, and lock memory by %d KiB", growthBytes>>10, chargedBytes>>10)
+			knownissue.Logf(t, "resident memory grew by %d KiB, and lock memory by %d KiB", growthBytes>>10, chargedBytes>>10)
 			const minChargedBytes, maxBytes = 128 << 10, clustertest.DefaultMemoryCap / 5
 			if chargedBytes < minChargedBytes || chargedBytes > maxBytes {
 				t.Errorf("lock memory grew by %d bytes, expected %d to %d", chargedBytes, minChargedBytes, maxBytes)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -29,7 +30,7 @@ func TestDrainLetsARunningJobFinishAndRefusesANewOne(t *testing.T) {
 	go func() {
 		output, exitCode := runCommand(t, "run", "--socket", socketPath, "shot", "--",
 			"sh", "-ec", script, clustertest.BuildBinary(t), startPath, socketPath)
-		t.Log(output)
+		knownissue.Logf(t, "%v", output)
 		exitCodes <- exitCode
 	}()
 	cluster.waitUntil("the job holds its lock", func() bool { return cluster.getNodeStatus(4).Engine.HeldLocks > 0 })

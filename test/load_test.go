@@ -13,6 +13,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/history"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/recordedclient"
 )
@@ -52,7 +53,7 @@ type load struct {
 func (c *testCluster) startLoad() *load {
 	c.t.Helper()
 	l := &load{cluster: c, directory: c.t.TempDir(), seed: rand.Uint64(), grantCounts: make([]atomic.Int64, c.GetNodeCount()+1)}
-	c.t.Logf("load seed %d", l.seed)
+	knownissue.Logf(c.t, "load seed %d", l.seed)
 	var err error
 	l.events, err = history.OpenLog[history.Event](filepath.Join(l.directory, "cluster"+history.EventSuffix))
 	c.require(err)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 )
 
 func TestOverloadOfWaitersWithOwners(t *testing.T) {
@@ -25,7 +26,7 @@ func TestOverloadOfWaitersWithOwners(t *testing.T) {
 		c.getNodeStatus(1)
 		longestWait = max(longestWait, time.Since(requestTime))
 	}
-	if t.Logf("the master answered within %v", longestWait); longestWait > time.Second {
+	if knownissue.Logf(t, "the master answered within %v", longestWait); longestWait > time.Second {
 		t.Error("the deadlock searches have stalled the master")
 	}
 	c.unlock(holder)
@@ -122,7 +123,7 @@ func TestOverloadCostsTimeInProportionToTheQueue(t *testing.T) {
 				return (c.getNodeStatus(1).Process.CPUSeconds - firstSeconds) / float64(runCount)
 			}
 			shortSeconds, longSeconds := measureSeconds(shortCount, repeatCount), measureSeconds(10*shortCount, 1)
-			t.Logf("ten times the queue takes %.1f times the CPU time, %.3f s", longSeconds/shortSeconds, longSeconds)
+			knownissue.Logf(t, "ten times the queue takes %.1f times the CPU time, %.3f s", longSeconds/shortSeconds, longSeconds)
 			if longSeconds > maxRatio*shortSeconds {
 				t.Errorf("the ratio exceeds %d", maxRatio)
 			}

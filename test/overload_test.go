@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -47,7 +48,7 @@ func startOverloadCluster(t *testing.T, nodeCount int, capBytes int64) overloadC
 			peakBytes = max(peakBytes, status.Engine.PeakBytes)
 			growthBytes = max(growthBytes, status.Process.PeakResidentBytes-idleBytes[index])
 		}
-		t.Logf("highest lock memory %d MiB and resident growth %d MiB", peakBytes>>20, growthBytes>>20)
+		knownissue.Logf(t, "highest lock memory %d MiB and resident growth %d MiB", peakBytes>>20, growthBytes>>20)
 		if max(peakBytes, growthBytes) > capBytes {
 			t.Errorf("a node has exceeded its cap of %d MiB", capBytes>>20)
 		}
@@ -131,7 +132,7 @@ func TestOverloadKeepsTheValueOfEveryAdmittedWriter(t *testing.T) {
 		answers.Wait()
 	}
 	locks = locks[:slices.Index(locks, nil)]
-	t.Logf("%d writers were admitted", len(locks))
+	knownissue.Logf(t, "%d writers were admitted", len(locks))
 	for index, lock := range locks {
 		c.require(lock.SetValue(loftlock.Value{byte(index)}))
 		_, err := lock.ConvertAsync(loftlock.NL, func(loftlock.Result) {})
@@ -170,7 +171,7 @@ func (c overloadCluster) fillNode(node int, options ...loftlock.Option) {
 			return err
 		})
 	}
-	c.t.Logf("node %d is full at %d locks", node, results.grantedCount.Load())
+	knownissue.Logf(c.t, "node %d is full at %d locks", node, results.grantedCount.Load())
 }
 
 func TestOverloadGrantsLongQueuesOfValueReadersUnderTheCap(t *testing.T) {
@@ -191,7 +192,7 @@ func TestOverloadGrantsLongQueuesOfValueReadersUnderTheCap(t *testing.T) {
 	c.waitUntil("all readers are answered", func() bool {
 		return results.grantedCount.Load()+results.countFailures() == expectedCount
 	})
-	t.Logf("%d of %d readers were granted", results.grantedCount.Load(), expectedCount)
+	knownissue.Logf(t, "%d of %d readers were granted", results.grantedCount.Load(), expectedCount)
 	if results.grantedCount.Load() < expectedCount/2 || results.otherCount.Load() > 0 {
 		t.Errorf("%d readers were refused and %d failed", results.refusedCount.Load(), results.otherCount.Load())
 	}
@@ -276,7 +277,7 @@ func (c overloadCluster) checkNeighborDuringClose(closed *loftlock.Client, node 
 			releaseTime = time.Since(start)
 		}
 	}
-	c.t.Logf("the release took %v, and the neighbor waited for up to %v", releaseTime, longestWait)
+	knownissue.Logf(c.t, "the release took %v, and the neighbor waited for up to %v", releaseTime, longestWait)
 	if longestWait > maxWait {
 		c.t.Errorf("the neighbor's wait exceeds %v", maxWait)
 	}

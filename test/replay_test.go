@@ -586,7 +586,7 @@ func TestReplayOfAFullNode(t *testing.T) {
 		c.require(err)
 	}
 	grants.Wait()
-	t.Logf("the first daemon has used %.2f s of CPU to get the locks", c.getNodeStatus(5).Process.CPUSeconds)
+	knownissue.Logf(t, "the first daemon has used %.2f s of CPU to get the locks", c.getNodeStatus(5).Process.CPUSeconds)
 	for _, stopDaemon := range []func(int) error{c.TerminateNode, c.KillNode, c.TerminateNode, c.KillNode} {
 		startTime := time.Now()
 		c.require(stopDaemon(5))
@@ -596,7 +596,7 @@ func TestReplayOfAFullNode(t *testing.T) {
 		waitTime := time.Since(startTime)
 		c.unlock(probe)
 		status := c.getNodeStatus(5)
-		t.Logf("a call waited %v from the signal on; the new daemon has used %.2f s of CPU and masters %d resources",
+		knownissue.Logf(t, "a call waited %v from the signal on; the new daemon has used %.2f s of CPU and masters %d resources",
 			waitTime, status.Process.CPUSeconds, status.Engine.MasteredResources)
 		if heldCount := status.Engine.HeldLocks; heldCount != lockCount {
 			t.Fatalf("the node holds %d locks, expected %d", heldCount, lockCount)

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -161,7 +162,7 @@ func watchLease(ctx context.Context, t *testing.T, client *loftlock.Client) time
 // in the daemon, which would hide a runtime that has stopped serving its timers.
 func TestVaryingLoadSuspendsNoNode(t *testing.T) {
 	seed := cmp.Or(*varyingSeed, rand.Uint64())
-	t.Logf("-varying.seed %d", seed)
+	knownissue.Logf(t, "-varying.seed %d", seed)
 	for name, cores := range map[string]struct{ firstIndex, count int }{
 		"one_core": {0, 1}, "two_cores": {1, 2}, "all_cores": {0, runtime.NumCPU()},
 	} {
@@ -184,7 +185,7 @@ func TestVaryingLoadSuspendsNoNode(t *testing.T) {
 				nodes.Go(func() {
 					grantCount := sendVaryingLoad(t, client, rand.New(rand.NewPCG(seed, uint64(client.Node()))), phases)
 					cancel()
-					t.Logf("node %d: %d grants, lease never below %.2f s", client.Node(), grantCount, (<-minLeases).Seconds())
+					knownissue.Logf(t, "node %d: %d grants, lease never below %.2f s", client.Node(), grantCount, (<-minLeases).Seconds())
 				})
 			}
 			nodes.Wait()

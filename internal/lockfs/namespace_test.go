@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -166,7 +167,7 @@ func testSingleSuccess(f *fixture) {
 		}
 	}
 	slices.Sort(durations)
-	f.Logf("%d races took a median of %v, a p90 of %v and at most %v", len(durations), durations[len(durations)/2],
+	knownissue.Logf(f, "%d races took a median of %v, a p90 of %v and at most %v", len(durations), durations[len(durations)/2],
 		durations[len(durations)*9/10], durations[len(durations)-1])
 }
 

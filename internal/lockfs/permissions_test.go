@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 )
 
@@ -60,7 +61,7 @@ func TestPrivileges(t *testing.T) {
 			f.makeDirectory(name+"-local", "closed")
 			localPath := filepath.Join(f.source, name+"-local")
 			for _, paths := range [][]string{{localPath, localPath}, f.makeDirectory(name, "closed")} {
-				t.Log("in", paths[0])
+				knownissue.Logf(t, "in %s", paths[0])
 				f.runScript(permissionPrelude+"cd "+paths[0]+"; other="+paths[1]+script, "python3")
 			}
 		})

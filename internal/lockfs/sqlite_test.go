@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -108,7 +109,7 @@ func TestSQLiteKeepsCommittedRowsAfterNodeDeath(t *testing.T) {
 	waitForProgress()
 	d.expectPending("the writer on the victim", results[victim])
 	d.killNode(victim)
-	t.Log(d.waitForResult(results[victim]))
+	knownissue.Logf(t, "%v", d.waitForResult(results[victim]))
 	waitForProgress()
 	isStopped.Store(true)
 	d.check(errors.Join(d.waitForResult(results[0]), d.waitForResult(results[1])))

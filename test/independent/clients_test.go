@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 )
 
 // clientSettings is the argument of a client process.
@@ -277,7 +279,7 @@ func (c *cluster) failWithDumps() {
 		if !isPrinted[r.Resource] {
 			isPrinted[r.Resource] = true
 			output, _ := reporter.buildCommand("locks", parseResource(r.Resource).Name, "--timeout", "2s").CombinedOutput()
-			c.t.Logf("%s", output)
+			knownissue.Logf(c.t, "%s", output)
 		}
 	}
 	output, _ := reporter.buildCommand("status", "--timeout", "5s").CombinedOutput()

@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 )
 
 // recoveryTimeout bounds each wait for all nodes to be active or for answers after a fault has ended.
@@ -138,7 +140,7 @@ func (c *cluster) start() {
 		}
 		c.network.stopProxies()
 		if c.t.Failed() {
-			c.t.Logf("records and logs are in %s", directory)
+			knownissue.Logf(c.t, "records and logs are in %s", directory)
 		} else {
 			c.requireNoError(os.RemoveAll(directory))
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 )
 
 // targets are distinct machines for one fault, except that the roles may coincide with first and second.
@@ -180,7 +181,7 @@ func (c *cluster) failNodes(machines []*machine, fail func()) {
 		isAnswered := c.waitWhileAllRunning(survivors, func() bool { return waitForAnswers(survivors, m.number) })
 		if !c.areAllRunning(survivors) {
 			// The promise covers the injected failure. An overloaded machine can cause a second one.
-			c.t.Logf("a second node failed after node %d; resumption is not checked", m.number)
+			knownissue.Logf(c.t, "a second node failed after node %d; resumption is not checked", m.number)
 			for _, client := range survivors {
 				client.kill()
 			}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 )
 
 // largeFaults need the bulk clients, whose locks make a recovery long enough to interrupt. Each
@@ -97,7 +98,7 @@ func (c *cluster) interruptRecovery(start func(), interrupts ...func()) {
 			sleepRandomly(c.random, 20*time.Millisecond+100_000*byteTime)
 			_, recoveringCount = c.getRecoveryProgress(startEpoch)
 		}
-		c.t.Logf("interrupting with recovering_count %d, at %v for each byte", recoveringCount, byteTime)
+		knownissue.Logf(c.t, "interrupting with recovering_count %d, at %v for each byte", recoveringCount, byteTime)
 		c.recordEvent(event{Type: eventInterrupt, Count: int(recoveringCount)})
 		interrupt()
 	}
@@ -140,7 +141,7 @@ func (c *cluster) auditClients(survivors []*clientProcess) {
 		if c.areAllRunning(survivors) {
 			c.failWithDumps()
 		}
-		c.t.Log("a further node failed; the survivors are not audited")
+		knownissue.Logf(c.t, "a further node failed; the survivors are not audited")
 		for _, client := range survivors {
 			client.kill()
 		}

@@ -167,7 +167,7 @@ func TestSoak(t *testing.T) {
 				report += fmt.Sprintf(" node%d=%d", index+1, residentBytes>>10)
 			}
 			if len(samples[0])%30 == 0 {
-				t.Logf("resident KiB after %v:%s", time.Since(startTime).Round(time.Second), report)
+				knownissue.Logf(t, "resident KiB after %v:%s", time.Since(startTime).Round(time.Second), report)
 			}
 		}
 	})
@@ -184,7 +184,7 @@ func TestSoak(t *testing.T) {
 	c.requireIdleMemory()
 	for index, daemon := range daemons {
 		growth := computeGrowth(samples[index])
-		t.Logf("node %d: resident memory grew by %d KiB from the second quarter to the last", index+1, growth>>10)
+		knownissue.Logf(t, "node %d: resident memory grew by %d KiB from the second quarter to the last", index+1, growth>>10)
 		if !daemon.isRunning() || growth > residentGrowthLimit {
 			t.Errorf("node %d: running %t, growth %d bytes; expected true and at most %d", index+1, daemon.isRunning(), growth, residentGrowthLimit)
 		}
@@ -213,7 +213,7 @@ func (c *cluster) runRound(schedule []fault) {
 		chosen, startTime := c.chooseTargets(status), readClock()
 		// A shorter failure_timeout leaves an overloaded machine too little margin.
 		c.recordEvent(event{Type: eventFault, Detail: next.name, KeepsLocks: next.keepsLocks(), Harmless: next.isHarmless && c.failureTimeout == defaultFailureTimeout})
-		c.t.Logf("%s at %d, %s: %v", next.name, startTime, time.Now().Format("15:04:05.000"), chosen)
+		knownissue.Logf(c.t, "%s at %d, %s: %v", next.name, startTime, time.Now().Format("15:04:05.000"), chosen)
 		next.inject(c, chosen)
 		status = c.restoreCluster()
 	}
@@ -246,7 +246,7 @@ func (c *cluster) recordLeakedEntries() {
 		usedBytes = append(usedBytes, node.Engine.UsedBytes)
 		moveCount += node.Engine.Migrations["operator"]
 	}
-	c.t.Logf("lock memory in bytes %v; %d forced migrations by the running daemons", usedBytes, moveCount)
+	knownissue.Logf(c.t, "lock memory in bytes %v; %d forced migrations by the running daemons", usedBytes, moveCount)
 }
 
 // requireIdleMemory waits until the daemons have dropped their unused groups, which takes about 30 s,
@@ -327,7 +327,7 @@ func (c *cluster) checkRecord() {
 	for _, failure := range h.events[eventResumption] {
 		takeoverDelays = append(takeoverDelays, time.Duration(findTakeoverTime(h, failure)-failure.Start).Round(100*time.Millisecond))
 	}
-	c.t.Logf("checked %d requests: %v; resumption after %v", len(h.requests), counts, takeoverDelays)
+	knownissue.Logf(c.t, "checked %d requests: %v; resumption after %v", len(h.requests), counts, takeoverDelays)
 	c.requireInput(h, counts)
 }
 

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 )
 
 const (
@@ -149,7 +151,7 @@ func (r *restartRun) startStagedClients(queueLength int) (clients []*clientProce
 		Generation: r.clientCount, Owners: listNumbers(r.owners), Peers: listNumbers(peers), QueueLength: queueLength, StoresByUnlock: r.storesByUnlock,
 	}
 	defer func() { r.staging = nil }()
-	r.t.Logf("staging %+v", *r.staging)
+	knownissue.Logf(r.t, "staging %+v", *r.staging)
 	for _, m := range slices.Concat(r.owners, peers) {
 		clients = append(clients, r.startClient(m, "early"))
 	}

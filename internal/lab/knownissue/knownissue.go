@@ -1,7 +1,7 @@
 // Package knownissue marks tests that show an open bug. docs/known-issues.md lists each of them.
 //
 // A marked test runs in a child process. If it fails there with only the bug's messages, it is reported as skipped.
-// The output of t.Log looks like that of t.Error, so a marked test and its fixtures write diagnostics to t.Output.
+// The output of t.Log looks like that of t.Error, so a marked test and its fixtures write diagnostics with Logf.
 package knownissue
 
 import (

@@ -34,7 +34,7 @@ func TestMarkers(t *testing.T) {
 			os.Exit(1)
 		case "diagnostics":
 			t.Error("the history has\ntwo holders")
-			fmt.Fprintln(t.Output(), "node 1 has started")
+			Logf(t, "node %d has started", 1)
 		case "match in diagnostics":
 			t.Error("lost data")
 			fmt.Fprintln(t.Output(), "two holders")
