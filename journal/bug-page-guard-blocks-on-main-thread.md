@@ -7,4 +7,7 @@ writeback thread. One was among about 30 repetitions on a loaded machine. The gu
 process is a zombie with other threads, and this one had the state D. Go runs any goroutine on the main thread.
 
 **Options.** The watchdog could also accept the state D, but a process that exits slowly has that too. So the guard's main goroutine, which only waits,
-keeps the main thread instead. The mount has the same watchdog and no such lock; no run has shown the hang there, and the known issues list it.
+keeps the main thread instead. The mount and the daemon drop pages under the same watchdog. Their main goroutines do work, so each runs its command in
+another goroutine. No run has shown the hang there.
+
+**Test.** `TestMainThreadOfMountIsReserved`. A first one counted the main thread's writes, and passed without the fix in 5 of 5 runs: Go reuses the most recently idle thread.

@@ -42,7 +42,7 @@ func newRootCommand() *cobra.Command {
 }
 
 func main() {
-	err := newRootCommand().Execute()
+	err := runOffMainThread(newRootCommand().Execute)
 	if err == nil {
 		return
 	}

@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -99,14 +98,6 @@ func newPageGuardCommand() *cobra.Command {
 			signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM)       // It ends with the mount.
 			return lockfs.GuardPages(arguments[0])
 		},
-	}
-}
-
-// The page guard's watchdog recognizes a blocked exit by a main thread that is a zombie. Only a lock in an init function
-// keeps the main goroutine on that thread, and so the invalidations, which can block, off it.
-func init() {
-	if len(os.Args) > 1 && os.Args[1] == pageGuardCommandName {
-		runtime.LockOSThread()
 	}
 }
 

@@ -299,10 +299,10 @@ func (d *Daemon) listHolders() (pids []int32) {
 // inherited it, and only its close shows that the descendant has exited.
 func (d *Daemon) disconnectSessions() {
 	for client := range d.clients {
-		if !client.hasSession || client.mount != nil && client.mount.status.SupportsMustStop {
+		if !client.hasSession || client.mount != nil {
 			continue
 		}
-		if client.heldCount > 0 && (client.mount != nil || client.process.IsRunning()) {
+		if client.heldCount > 0 && client.process.IsRunning() {
 			client.disconnect(errStopping)
 		} else if client.heldCount == 0 || client.isDisconnected {
 			client.disconnect(errStopping)

@@ -307,7 +307,6 @@ func (fs *fileSystem) getStatus(includeProcesses bool) mountlink.Status {
 		LockWaitTime:       time.Duration(fs.counters.lockWaitTime.Load()),
 		ConflictCount:      fs.counters.conflictCount.Load(),
 		AreJobsUnknown:     true,
-		SupportsMustStop:   true,
 	}
 	// The first request follows the assignment of mountDevice.
 	if fs.counters.jobs.expireJobs(includeProcesses); includeProcesses && status.RequestCount > 0 {

@@ -126,6 +126,9 @@ func (fs *fileSystem) handleRequest(request fusedev.Request, buffer []byte) (rep
 		fs.entries.canExpire.Store(request.GetCapabilities()&fuse.CAP_HAS_EXPIRE_ONLY != 0)
 	}
 	fs.counters.countRequest(request, fs.isOwnRequest(request.GetCaller().Pid))
+	if request.GetOpcode() == fusedev.OpcodeSyncFs { // go-fuse has no handler for it.
+		return request.EncodeFailure(unix.Errno(toStatus(fs.source.flush())))
+	}
 	var err error
 	if fs.source.isNFS && needsCallerCredentials(request.GetOpcode()) {
 		err = fs.runAsCaller(request.GetCaller(), dispatch)

@@ -355,7 +355,7 @@ func newProtocolServer(handler fuse.RawFileSystem) *fuse.ProtocolServer {
 	return fuse.NewProtocolServer(handler, &fuse.MountOptions{
 		MaxWrite: fusedev.MaxRequestBytes, MaxBackground: maxBackgroundRequests,
 		EnableAcl: true, EnableLocks: true, EnableSymlinkCaching: true, DisableReadDirPlus: true,
-		ExtraCapabilities:    fuse.CAP_DONT_MASK | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		ExtraCapabilities:    fuse.CAP_DONT_MASK | fuse.CAP_DIRECT_IO_ALLOW_MMAP | syncfsCapability,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 		Logger:               log.New(io.Discard, "", 0), // It reports each optional request that it lacks.
 		PanicHandler:         func(cause any) fuse.Status { panic(cause) },

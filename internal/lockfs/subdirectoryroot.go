@@ -105,6 +105,10 @@ func (r *subdirectoryRoot) startServing(device fusedev.Device) (stop func()) {
 			if r.initRequest == nil {
 				r.initRequest = slices.Clone(input[:length])
 			}
+			if request := fusedev.Request(input[:length]); request.GetOpcode() == fusedev.OpcodeSyncFs {
+				_, _ = unix.Write(int(device), request.EncodeFailure(0)) // After ENOSYS the kernel would send no other.
+				continue
+			}
 			length, _ = protocol.HandleRequest([][]byte{input[:length]}, [][]byte{output}) // The reply has the status.
 			_, _ = unix.Write(int(device), output[:length])                                // It fails if the connection has ended.
 		}

@@ -6,8 +6,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
 
@@ -36,5 +41,22 @@ func TestWatchdogIgnoresReapedProcess(t *testing.T) {
 	f.writeFile(filepath.Join(directory, "reaped"), "")
 	if f.check(watchdog.Wait()); hasFile("aborted") {
 		t.Error("the watchdog has aborted the connection after a complete exit")
+	}
+}
+
+// The watchdog would miss a killed process whose main thread is blocked in a notification.
+func TestMainThreadOfMountIsReserved(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	mount := f.mounts[0]
+	defer f.killMount(mount) // The fixture's cleanup would take the dump for a failure.
+	f.check(mount.command.Process.Signal(unix.SIGUSR1))
+	var mainGoroutine string
+	clustertest.WaitUntil(t, "the mount has printed its main goroutine", func() bool {
+		mainGoroutine = regexp.MustCompile(`(?s)goroutine 1 \[.*?main\.main`).FindString(mount.stderr.String())
+		return mainGoroutine != ""
+	})
+	if !strings.Contains(mainGoroutine, "locked to thread") || strings.Contains(mainGoroutine, "lockfs") {
+		t.Errorf("expected a main goroutine that is locked to its thread and does not serve:\n%s", mainGoroutine)
 	}
 }

@@ -63,7 +63,7 @@ type Message struct {
 	HasSuccessor bool `json:"has_successor,omitempty"`
 	// NeedsDirective is sent by the successor when it begins to read the link.
 	NeedsDirective bool `json:"needs_directive,omitempty"`
-	// ChangeRecord accompanies Device and NeedsDirective, unless the mount was built from 23c630f.
+	// ChangeRecord accompanies Device and NeedsDirective.
 	ChangeRecord ChangeRecord `json:"change_record,omitzero"`
 	// Retain is sent before the application learns of a grant, and Forget before the lock is released.
 	Retain *Holder `json:"retain,omitempty"`
@@ -151,8 +151,6 @@ type Status struct {
 	// That is set outside a drain, at its start, and for more than MaxJobCount.
 	JobPIDs        []int32 `json:"job_pids,omitempty"`
 	AreJobsUnknown bool    `json:"are_jobs_unknown,omitempty"`
-	// SupportsMustStop is false for a mount that was built from 23c630f.
-	SupportsMustStop bool `json:"supports_must_stop,omitempty"`
 	// IdleTime is the time since the last request.
 	IdleTime          time.Duration `json:"idle_time"`
 	CachedLockCount   int           `json:"cached_lock_count"`

@@ -43,6 +43,7 @@ const (
 	OpcodeBatchForget Opcode = 42
 	OpcodeFallocate   Opcode = 43
 	OpcodeRename2     Opcode = 45
+	OpcodeSyncFs      Opcode = 50
 )
 
 const (

@@ -13,6 +13,7 @@ var opcodeNames = [...]string{
 	"LINK", "OPEN", "READ", "WRITE", "STATFS", "RELEASE", 20: "FSYNC", "SETXATTR", "GETXATTR", "LISTXATTR", "REMOVEXATTR",
 	"FLUSH", "INIT", "OPENDIR", "READDIR", "RELEASEDIR", "FSYNCDIR", "GETLK", "SETLK", "SETLKW", "ACCESS", "CREATE",
 	"INTERRUPT", 42: "BATCH_FORGET", "FALLOCATE", "READDIRPLUS", "RENAME2", "LSEEK", "COPY_FILE_RANGE",
+	50: "SYNCFS",
 }
 
 // RequestCounter counts requests by their type. It is safe for concurrent use.
