@@ -40,7 +40,11 @@ func (r *Resolution) revalidateCaches() error {
 	if !r.volume.isCached {
 		return nil
 	}
-	if err := errors.Join(Revalidate(r.directory), Revalidate(r.Path)); err != nil {
+	return errors.Join(Revalidate(r.directory), r.revalidateFile())
+}
+
+func (r *Resolution) revalidateFile() error {
+	if err := Revalidate(r.Path); err != nil {
 		return err
 	}
 	err := withRegularFile(r.Path, func(file *os.File, size int64) error {

@@ -91,7 +91,7 @@ func (l *Lock) CoverDirectory(directory string) error {
 	if unix.Statfs(directory, &usage) != nil || usage.Type != unix.NFS_SUPER_MAGIC {
 		return nil //nolint:nilerr // Revalidate has accepted the error.
 	}
-	covered, err := resolveNames(loftlock.File{Path: directory}, "/", "", nil)
+	covered, err := resolveNames(loftlock.File{Path: directory}, "/", "", nil, nil)
 	if err != nil || !covered.volume.isNFS3 || covered.Path == l.resolution.directory {
 		return nil //nolint:nilerr // A working directory can be usable although its path is not.
 	}

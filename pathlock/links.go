@@ -138,7 +138,7 @@ func (r *Resolution) checkLink(names tree, name string) (isLink, isKnown bool, e
 	var stat unix.Stat_t
 	switch err := retryOnInterrupt(func() error { return unix.Lstat(otherPath, &stat) }); {
 	case err == nil:
-		return stat.Dev == r.file.device && stat.Ino == r.file.number, true, nil
+		return stat.Dev == r.file.device && (stat.Ino == r.file.number || r.otherInodes[stat.Ino]), true, nil
 	case isMissing(err), errors.Is(err, unix.ELOOP), errors.Is(err, unix.EINVAL):
 		return false, true, nil
 	case isUnreachable(err):

@@ -76,6 +76,8 @@ type Resolution struct {
 	isOpaque bool
 	// file is zero unless exists, and deepest is the last component that exists.
 	file, deepest inode
+	// otherInodes holds the numbers of further files whose hard links a search also finds.
+	otherInodes map[uint64]bool
 	// resolvedName has Path, and inodeName is zero unless exists.
 	resolvedName, inodeName Name
 	// pathNames has the name of Path in each tree of volume.
@@ -136,7 +138,7 @@ func resolveFile(
 	}
 	var resolution *Resolution
 	err = callStorage(ctx, func() (err error) {
-		resolution, err = resolveNames(file, typedName, bootID, bypassedMounts)
+		resolution, err = resolveNames(file, typedName, bootID, bypassedMounts, nil)
 		return err
 	})
 	if err != nil {
@@ -171,8 +173,10 @@ func callStorage(ctx context.Context, call func() error) error {
 	}
 }
 
-func resolveNames(file loftlock.File, typedName, bootID string, bypassedMounts []*mountinfo.Info) (*Resolution, error) {
-	components, inodes, err := walkPath(file.Path, bypassedMounts)
+func resolveNames(
+	file loftlock.File, typedName, bootID string, bypassedMounts []*mountinfo.Info, cache *directoryCache,
+) (*Resolution, error) {
+	components, inodes, err := cache.walkPath(file.Path, bypassedMounts)
 	for walkCount := 1; walkCount < maxWalkCount && errors.Is(err, errOtherPath); walkCount++ {
 		time.Sleep(walkInterval)
 		components, inodes, err = walkPath(file.Path, bypassedMounts)
@@ -191,7 +195,7 @@ func resolveNames(file loftlock.File, typedName, bootID string, bypassedMounts [
 		return nil, err
 	}
 	r.deepest = deepest
-	if r.volume, err = findVolume(deepest.device, r.Path, file.Lockspace, bootID); err != nil {
+	if r.volume, err = cache.findVolume(deepest.device, r.Path, file.Lockspace, bootID); err != nil {
 		return nil, err
 	}
 	r.addPathNames(file.Lockspace, typedName, r.volume.getPathFromOtherRoot(r.Path, bootID))
@@ -304,6 +308,11 @@ func walkPath(filePath string, bypassedMounts []*mountinfo.Info) (components []s
 		}
 		filePath = workingDirectory + "/" + filePath
 	}
+	return continueWalk(nil, nil, filePath, bypassedMounts)
+}
+
+// continueWalk is walkPath for a filePath below the result of an earlier walk, which it modifies.
+func continueWalk(components []string, inodes []inode, filePath string, bypassedMounts []*mountinfo.Info) ([]string, []inode, error) {
 	for symlinkCount := 0; filePath != ""; {
 		var component string
 		component, filePath, _ = strings.Cut(filePath, "/")

@@ -168,13 +168,17 @@ func findVolume(device uint64, filePath, lockspace, bootID string) (found volume
 		found.prefix, found.isCached = fmt.Sprintf("//%s-%x/", family, uint32(stat.Fsid.Val[0])), true
 	default:
 		if found.isCached = slices.Contains(proxyFileSystems, family); found.isCached {
-			found.proxyName = "//" + mount.FSType + path.Join("/path", mount.Source, mount.Root, filePath[len(mount.Mountpoint):])
+			found.proxyName = getProxyName(mount, filePath)
 		}
 		found.trees = []tree{{family: fmt.Sprintf("//%s-%d/path", bootID, getDevice(mount))}}
 		return found, nil
 	}
 	found.trees = []tree{{family: found.prefix + "path"}}
 	return found, err
+}
+
+func getProxyName(mount *mountinfo.Info, filePath string) string {
+	return "//" + mount.FSType + path.Join("/path", mount.Source, mount.Root, filePath[len(mount.Mountpoint):])
 }
 
 // readMounts is mountinfo.GetMounts, but the Root of each Loftlock mount starts at its source.

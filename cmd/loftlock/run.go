@@ -22,6 +22,7 @@ func init() { commandConstructors = append(commandConstructors, newRunCommand) }
 type runFlags struct {
 	options       lockrun.Options
 	resource      *resourceFlags
+	members       setFlags
 	mode          string
 	timeout       string
 	script        string
@@ -40,13 +41,17 @@ COMMAND and all its descendants have exited. They are stopped while the node is
 suspended, and killed if the lock is lost. Every spelling of a file is one lock. The
 file need not exist, and is not created.
 
+With --read, --write or --from-file, lock up to 100,000 files, all or none. NAME is
+then optional.
+
 The exit status is that of COMMAND, 128+N if signal N ended it, or:
   1  conflict or timeout (see -E)   69  COMMAND cannot be executed
   64 usage error                    71  system error
   65 the request failed             74  the storage failed
   66 no daemon at the socket        75  memory refusal under -n
                                     76  the lock was lost, or its path changed`,
-		Example: "  loftlock run /shots/010/comp.nk -- nuke -x /shots/010/comp.nk\n" +
+		Example: "  loftlock run --read a.usd --write 'beauty.####.exr' --frames 1001-3000 -- render\n" +
+			"  loftlock run /shots/010/comp.nk -- nuke -x /shots/010/comp.nk\n" +
 			"  loftlock run -s -w 2.5 /assets/tree.usd -c 'usdcat /assets/tree.usd | wc -l'",
 		Version: formatVersion(),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -71,6 +76,7 @@ The exit status is that of COMMAND, 128+N if signal N ended it, or:
 	set := command.Flags()
 	set.SetInterspersed(false)
 	addExactFlag(command, &flags.options.IsExact)
+	flags.members.define(command)
 	set.StringVar(&flags.mode, "mode", "EX", "lock `MODE`: NL, CR, CW, PR, PW or EX")
 	addFlagCompletions(command, "mode", "NL", "CR", "CW", "PR", "PW", "EX")
 	// As in flock(1), the last of the flags that set the mode wins.
@@ -144,13 +150,7 @@ func (f *runFlags) parseCommand(command *cobra.Command, name string, arguments [
 // parseOptions completes f.options.
 func (f *runFlags) parseOptions(command *cobra.Command, arguments []string) (err error) {
 	options := &f.options
-	if len(arguments) == 0 {
-		return errors.New("NAME is missing; usage: " + command.UseLine())
-	}
-	if options.Command, err = f.parseCommand(command, arguments[0], arguments[1:]); err != nil {
-		return err
-	}
-	if options.Resource, err = f.resource.parseResource(arguments[0]); err != nil {
+	if err := f.parseArguments(command, arguments); err != nil {
 		return err
 	}
 	if options.Mode, err = loftlock.ParseMode(f.mode); err != nil {

@@ -20,8 +20,12 @@ const (
 // proxyVolumes are the types of the file systems whose names precede a local volume's path names.
 var proxyVolumes = []string{"9p/", "cifs/", "fuse/", "fuse.", "smb3/", "virtiofs/"}
 
-// GetRank returns the rank of name.
-func GetRank(name string) Rank {
+// GetRank returns the rank of name. mayBeMountName says that it is not a relative path, which can look like the name of a
+// Loftlock mount.
+func GetRank(name string, mayBeMountName bool) Rank {
+	if !mayBeMountName && !strings.HasPrefix(name, "/") {
+		return rankRelative
+	}
 	volumeName, hasVolume := strings.CutPrefix(name, "//")
 	if hasVolume {
 		for _, prefix := range proxyVolumes {

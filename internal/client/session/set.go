@@ -37,6 +37,8 @@ type SetMember struct {
 	Lockspace, Name string
 	Kind            Kind
 	Mode            Mode
+	// MayBeMountName is the argument of resource.GetRank.
+	MayBeMountName bool
 }
 
 type setEntry struct {
@@ -141,7 +143,8 @@ func sortMembers(members []SetMember) (entries []setEntry, positions []int32, er
 		if err != nil {
 			return nil, nil, &SetError{Index: index, Name: member.Name[:min(len(member.Name), 256)], Err: err}
 		}
-		unsorted[index], order[index] = setEntry{SetMember: member, rank: resource.GetRank(member.Name), index: int32(index)}, int32(index)
+		unsorted[index] = setEntry{SetMember: member, rank: resource.GetRank(member.Name, member.MayBeMountName), index: int32(index)}
+		order[index] = int32(index)
 	}
 	slices.SortFunc(order, func(first, second int32) int { return compareEntries(&unsorted[first], &unsorted[second]) })
 	entries, positions = make([]setEntry, 0, len(members)), make([]int32, len(members))

@@ -28,7 +28,7 @@ type failure struct {
 	cause    error // nil if there is nothing to print
 }
 
-// heldLock is a *pathlock.Lock or, for an exact name, a *loftlock.Lock.
+// heldLock is a lock or a set of package pathlock or, for exact names, of package loftlock.
 type heldLock interface {
 	Sequence() uint64
 	InvalidateValue() error
@@ -37,6 +37,11 @@ type heldLock interface {
 
 // acquireLock connects shared.socket, which stays open for the command to inherit, and takes the lock.
 func acquireLock(ctx context.Context, options Options, shared sharedConnection) (*loftlock.Client, heldLock, *failure) {
+	if options.Set != nil {
+		if err := loadMembers(ctx, &options); err != nil {
+			return nil, nil, &failure{ExitUsage, err}
+		}
+	}
 	startTime := time.Now()
 	client, failed := connectClient(ctx, options, shared)
 	if failed != nil {
@@ -84,6 +89,9 @@ func acquireLock(ctx context.Context, options Options, shared sharedConnection) 
 }
 
 func requestLock(ctx context.Context, client *loftlock.Client, options Options) (heldLock, error) {
+	if options.Set != nil {
+		return requestSet(ctx, client, options)
+	}
 	request := func(lockOptions ...loftlock.Option) (heldLock, error) {
 		if options.IsExact {
 			return client.Lock(ctx, options.Resource, options.Mode, lockOptions...)

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
 
 // NoTimeout makes Run wait for the lock without limit.
@@ -44,6 +45,9 @@ type Options struct {
 	IsVerbose bool
 	// Command is the program and its arguments.
 	Command []string
+	// Set, unless it is nil, replaces Resource.Name. The supervisor expands it to members.
+	Set     *SetOptions
+	members []pathlock.Member
 }
 
 func (o Options) getFile() loftlock.File {

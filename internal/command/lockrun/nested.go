@@ -19,10 +19,7 @@ const queryInterval = 100 * time.Millisecond
 
 // exportGrants adds lock, which was requested for name, to linksearch.EnclosingVariable.
 func exportGrants(name string, lock heldLock) error {
-	sequences := map[pathlock.Name]uint64{{Name: name}: lock.Sequence()}
-	if pathLock, isPathLock := lock.(*pathlock.Lock); isPathLock {
-		sequences = pathLock.Sequences()
-	}
+	sequences := listSequences(name, lock)
 	fields := strings.Fields(os.Getenv(linksearch.EnclosingVariable))
 	for held, sequence := range sequences {
 		fields = append(fields, linksearch.FormatGrant(held.Name, sequence))

@@ -151,7 +151,7 @@ func (s *supervisor) getRunTime() (runTime time.Duration, leaseChanged <-chan st
 func (s *supervisor) superviseCommand(arguments []string) *controlPacket {
 	// The command may test for files that the previous holder created in the working directory.
 	coverDirectory := pathlock.Revalidate
-	if lock, isPathLock := s.lock.(*pathlock.Lock); isPathLock {
+	if lock, isPathLock := s.lock.(interface{ CoverDirectory(directory string) error }); isPathLock {
 		coverDirectory = lock.CoverDirectory
 	}
 	if err := coverDirectory("."); err != nil {

@@ -1,0 +1,195 @@
+package lockrun
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/pathlock"
+)
+
+// SetOptions describes the names of a run that locks several.
+type SetOptions struct {
+	// Names has the mode Options.Mode, as have the lines of ListFiles. The file "-" is standard input.
+	Names, ReadNames, WriteNames, ListFiles []string
+	// Frames replace the last run of number signs in each name that has one.
+	Frames []int
+}
+
+// maxListLineLength leaves the error for a long name to the check of its length.
+const maxListLineLength = 4 * loftlock.MaxNameLength
+
+var (
+	framePattern   = regexp.MustCompile(`^(-?\d{1,9})(?:-(-?\d{1,9})(?:[xX](\d{1,9}))?)?$`)
+	errSetTooLarge = fmt.Errorf("the set has more than %d names", loftlock.MaxSetSize)
+)
+
+// ParseFrames returns the numbers of a list such as "1001-1100,1200,1300-1400x2".
+func ParseFrames(text string) (frames []int, err error) {
+	for element := range strings.SplitSeq(text, ",") {
+		match := framePattern.FindStringSubmatch(strings.TrimSpace(element))
+		if match == nil {
+			return nil, fmt.Errorf("--frames has the element %q: expected FRAME, FIRST-LAST or FIRST-LASTxSTEP", element)
+		}
+		first, _ := strconv.Atoi(match[1]) // The pattern admits only numbers.
+		last, _ := strconv.Atoi(cmp.Or(match[2], match[1]))
+		step, _ := strconv.Atoi(cmp.Or(match[3], "1"))
+		if last < first || step == 0 {
+			return nil, fmt.Errorf("--frames has the element %q: expected FIRST <= LAST and a positive STEP", element)
+		}
+		if len(frames)+(last-first)/step >= loftlock.MaxSetSize {
+			return nil, fmt.Errorf("--frames %q has more than %d frames", text, loftlock.MaxSetSize)
+		}
+		for frame := first; frame <= last; frame += step {
+			frames = append(frames, frame)
+		}
+	}
+	return frames, nil
+}
+
+// memberList collects the members of a set.
+type memberList struct {
+	options    *Options
+	members    []pathlock.Member
+	hasPattern bool
+}
+
+func (l *memberList) addName(name string, mode loftlock.Mode) error {
+	frames, end := l.options.Set.Frames, strings.LastIndexByte(name, '#')+1
+	if end == 0 || frames == nil {
+		return l.addMember(name, mode)
+	}
+	l.hasPattern = true
+	prefix := strings.TrimRight(name[:end], "#")
+	for _, frame := range frames {
+		if err := l.addMember(fmt.Sprintf("%s%0*d%s", prefix, end-len(prefix), frame, name[end:]), mode); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *memberList) addMember(name string, mode loftlock.Mode) error {
+	target := l.options.Resource
+	if len(l.members) == loftlock.MaxSetSize {
+		return errSetTooLarge
+	}
+	l.members = append(l.members, pathlock.Member{File: loftlock.File{Lockspace: target.Lockspace, Path: name}, Kind: target.Kind, Mode: mode})
+	return resource.CheckName(len(target.Lockspace), len(name))
+}
+
+// addListFile takes each line that is not blank as a name.
+func (l *memberList) addListFile(path string) (err error) {
+	file := os.Stdin
+	if path != "-" {
+		if file, err = os.Open(path); err != nil {
+			return fmt.Errorf("--from-file: %w", err)
+		}
+		defer file.Close()
+	}
+	lines, lineNumber := bufio.NewScanner(file), 1
+	lines.Buffer(nil, maxListLineLength)
+	for ; err == nil && lines.Scan(); lineNumber++ {
+		switch name := strings.TrimPrefix(lines.Text(), "\uFEFF"); {
+		case strings.TrimSpace(name) == "":
+		case strings.ContainsAny(name, "\x00\r"):
+			err = errors.New("it has a zero byte or a carriage return: expected one name in each line, in UTF-8")
+		case strings.TrimSpace(name) != name:
+			err = fmt.Errorf("%q starts or ends with white space: remove that, or pass the name with --read or --write", name)
+		default:
+			err = l.addName(name, l.options.Mode)
+		}
+	}
+	if err != nil {
+		lineNumber--
+	}
+	if err = cmp.Or(err, lines.Err()); err != nil {
+		return fmt.Errorf("--from-file %q, line %d: %w", path, lineNumber, err)
+	}
+	return nil
+}
+
+func listMembers(options *Options) ([]pathlock.Member, error) {
+	list, set := memberList{options: options}, options.Set
+	for index, names := range [][]string{set.Names, set.ReadNames, set.WriteNames} {
+		for _, name := range names {
+			if set.Frames == nil && strings.Contains(name, "##") {
+				return nil, fmt.Errorf("%q needs --frames; to lock this very name, use --from-file", name)
+			}
+			if err := list.addName(name, []loftlock.Mode{options.Mode, loftlock.PR, loftlock.EX}[index]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, path := range set.ListFiles {
+		if err := list.addListFile(path); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case len(list.members) == 0:
+		return nil, errors.New("the set is empty: expected a name from --read, --write or --from-file")
+	case set.Frames != nil && !list.hasPattern:
+		return nil, errors.New("--frames needs a name with ####")
+	}
+	return list.members, nil
+}
+
+// loadMembers sets options.members. Only the supervisor calls it, since a list file may be a pipe.
+func loadMembers(ctx context.Context, options *Options) (err error) {
+	var members []pathlock.Member
+	result, copied := make(chan error, 1), *options
+	go func() {
+		var err error
+		members, err = listMembers(&copied)
+		result <- err
+	}()
+	select {
+	case err = <-result:
+		options.members = members
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func requestSet(ctx context.Context, client *loftlock.Client, options Options) (heldLock, error) {
+	var lockOptions []loftlock.Option
+	if options.Timeout == 0 {
+		lockOptions = append(lockOptions, loftlock.NoWait())
+	}
+	if !options.IsExact {
+		return pathlock.LockAll(ctx, client, options.members, lockOptions...)
+	}
+	members := make([]loftlock.SetMember, len(options.members))
+	for index, member := range options.members {
+		target := loftlock.Resource{Lockspace: member.File.Lockspace, Name: member.File.Path, Kind: member.Kind}
+		members[index] = loftlock.SetMember{Resource: target, Mode: member.Mode}
+	}
+	return client.LockAll(ctx, members, lockOptions...)
+}
+
+// maxExportedCount files keep linksearch.EnclosingVariable well below the kernel's limit of 128 KiB for one variable.
+const maxExportedCount = 512
+
+// listSequences returns the grants of lock that a nested run can learn. A single lock was requested for name.
+func listSequences(name string, lock heldLock) map[pathlock.Name]uint64 {
+	pathLock, hasPaths := lock.(interface {
+		Sequences() map[pathlock.Name]uint64
+	})
+	if !hasPaths {
+		return map[pathlock.Name]uint64{{Name: name}: lock.Sequence()}
+	}
+	if set, isSet := lock.(*pathlock.Set); isSet && set.Len() > maxExportedCount {
+		return nil
+	}
+	return pathLock.Sequences()
+}
