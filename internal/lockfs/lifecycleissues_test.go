@@ -163,7 +163,6 @@ func restartDuringBlockedPageFault(f *fixture) (clientErr error) {
 
 func TestClientThatWaitsForTheMountFencesNobody(t *testing.T) {
 	t.Parallel()
-	knownissue.AllowFailure(t, "node 3 was fenced")
 	f := newFixture(t, localcluster.Options{})
 	if _ = restartDuringBlockedPageFault(f); f.isLastNodeFenced() {
 		t.Error("node 3 was fenced")
@@ -173,7 +172,6 @@ func TestClientThatWaitsForTheMountFencesNobody(t *testing.T) {
 
 func TestClientThatWaitsForTheMountKeepsItsLocks(t *testing.T) {
 	t.Parallel()
-	knownissue.AllowFailure(t, "the client has lost its lock")
 	clustertest.RequireSocketDiagnostics(t)
 	if err := restartDuringBlockedPageFault(newFixture(t, localcluster.Options{})); err != nil {
 		t.Errorf("the client has lost its lock: %v", err)

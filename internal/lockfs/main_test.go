@@ -10,8 +10,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	clustertest.EnterMountNamespace()
-	m.Run()
+	os.Exit(clustertest.RunIsolated(m))
 }
 
 func TestMountNamespaceIsPrivate(t *testing.T) {

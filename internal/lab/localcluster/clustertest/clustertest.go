@@ -49,6 +49,9 @@ func BuildBinary(t testing.TB) string {
 }
 
 var buildOnce = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(binaryVariable); path != "" {
+		return path, nil
+	}
 	directory, err := createProcessDirectory()
 	if err != nil {
 		return "", err
