@@ -22,6 +22,7 @@ from ._errors import (
 from ._filelock import AsyncFileLock, BaseFileLock, FileLock
 from ._grant import Grant
 from ._lock import AsyncLock, Lock
+from ._multilock import MAX_SET_SIZE, AsyncMultiLock, MultiLock
 from ._ranges import HeldRange, RangeOwner
 from ._resource import ALL_BYTES, Kind, Mode, clean_path
 
@@ -29,8 +30,10 @@ __version__ = "0.1.0"
 
 __all__ = [
     "ALL_BYTES",
+    "MAX_SET_SIZE",
     "AsyncFileLock",
     "AsyncLock",
+    "AsyncMultiLock",
     "BaseFileLock",
     "Client",
     "ConnectionClosedError",
@@ -44,6 +47,7 @@ __all__ = [
     "LoftlockError",
     "MemoryLimitError",
     "Mode",
+    "MultiLock",
     "NotHeldError",
     "PathChangedError",
     "RangeOwner",

@@ -18,7 +18,7 @@ from ._client import connect_client, find_connection
 from ._clock import compute_deadline
 from ._connection import TRY_TIMEOUT, Connection
 from ._errors import LockLostError, LoftlockError, NotHeldError, Timeout
-from ._grant import Grant, release_grants
+from ._grant import Grant
 from ._hold import Hold, get_current_task
 from ._interrupts import mutex
 from ._options import LockArguments, LockOptions
@@ -156,6 +156,9 @@ class BaseLock(metaclass=_LockType):
                 raise ValueError(f"{message} {expected[label]!r}")
         return existing
 
+    def _create_hold(self, owner: object, is_async: bool) -> Hold:
+        return Hold(self._name, self._options, owner, is_async)
+
     def _resolve_name(self, hold: Hold, is_locked: bool) -> Steps[Resolution]:
         yield from ()
         return Resolution([ResourceName(self._options.encoded_lockspace, self._encoded_name)])
@@ -196,7 +199,7 @@ class BaseLock(metaclass=_LockType):
                     return
         if options.loop and task and task.get_loop() is not options.loop:
             raise RuntimeError(f"{self!r} belongs to another event loop, {options.loop!r}")
-        hold = Hold(self._name, options, owner, is_async)
+        hold = self._create_hold(owner, is_async)
         timeout = self.timeout if timeout is None else timeout
         hold.is_try = timeout == 0 or not (self.blocking if blocking is None else blocking)
         hold.deadline = compute_deadline(TRY_TIMEOUT if hold.is_try else timeout)
@@ -264,7 +267,7 @@ class BaseLock(metaclass=_LockType):
             del hold.entries[0 if force else -1 :]
             if hold.entries:
                 return
-        yield from release_grants(hold.grants, self._options.confirm_release)
+        yield from hold.release(self._options.confirm_release)
         with mutex:
             if self._holds.get(hold.owner) is hold:
                 del self._holds[hold.owner]

@@ -29,9 +29,10 @@ def revalidate_path(path: bytes) -> None:
         _fetch_attributes(path)
 
 
-def revalidate_caches(directory: bytes, path: bytes) -> None:
+def revalidate_caches(directory: bytes | None, path: bytes) -> None:
     """Discard the stale entries of `directory`, and the stale attributes and data of `path`."""
-    revalidate_path(directory)
+    if directory:
+        revalidate_path(directory)
     revalidate_path(path)
     with translate_errors("revalidate", path):
         _use_regular_file(path, _discard_pages)

@@ -27,6 +27,7 @@ import time
 from collections.abc import Callable
 
 from . import _wire
+from ._batch import Batch
 from ._clock import ClockComparison, compute_deadline, read_boot_time
 from ._errors import ConnectionClosedError, UnavailableError
 from ._interrupts import (
@@ -77,6 +78,8 @@ class Connection:
         self.listeners: dict[int, Callable[[bytes], None]] = {}  # by handle
         self.holds: dict[object, object] = {}  # the Hold of each Grant that is not released
         self.handles: dict[int, GrantedLock] = {}  # An interrupt can leave a released one here.
+        self.batches: set[Batch] = set()  # those that may have a lock
+        self.pending_batches: list[Batch] = []  # those that may lack an answer
         self.request_flags = 0  # for each Lock and Convert
         self.has_requested_lock = False  # If so, the next daemon may wait for a replay.
         self.is_connected = True  # false while the connection is paused, and after its end
@@ -133,8 +136,12 @@ class Connection:
 
     def check_range_support(self) -> None:
         """Raise UnavailableError if the daemon has no byte ranges."""
-        if self._version < _wire.RANGE_VERSION:
-            message = f"byte ranges need client protocol version {_wire.RANGE_VERSION}"
+        self.check_version("byte ranges", _wire.RANGE_VERSION)
+
+    def check_version(self, features: str, version: int) -> None:
+        """Raise UnavailableError if the daemon lacks `version`, which introduced `features`."""
+        if self._version < version:
+            message = f"{features} need client protocol version {version}"
             raise UnavailableError(f"{message}, not {self._version}: upgrade the daemon")
 
     def refresh_lease(self) -> bool:
@@ -175,6 +182,21 @@ class Connection:
             self._last_id = self._last_id % _wire.MAX_ID + 1
             if self._last_id not in self.requests:
                 return self._last_id
+
+    def allocate_ids(self, count: int) -> range:
+        """Return `count` consecutive unused request IDs. The caller holds `mutex`."""
+        while True:
+            start = self._last_id + 1 if self._last_id + count <= _wire.MAX_ID else 1
+            ids, self._last_id = range(start, start + count), start + count - 1
+            if not any(map(ids.__contains__, self.requests)):
+                return ids
+
+    def rearm_confirmation(self, confirmation: Request) -> bool:
+        """Return whether a release that shares `confirmation` is unconfirmed, and so not done."""
+        with mutex:
+            tables = (self.releases, self._confirmations)
+            confirmation.is_done = not any(confirmation in table.values() for table in tables)
+            return not confirmation.is_done
 
     def cancel_request(self, request: Request) -> None:
         """Ask the daemon to withdraw `request` if it is unanswered."""
@@ -228,6 +250,8 @@ class Connection:
                 return
             with mutex:
                 self._receive_events()
+                if self.output:  # It was more than the socket accepted.
+                    self.flush_output()
 
     def _spin_until_readable(self, poller: select.poll) -> bool:
         if self._spin_backoff > 0:
@@ -281,7 +305,26 @@ class Connection:
                 (setattr, self, "is_connected", False), (setattr, self, "_is_paused", True)
             )
         else:
+            if self.pending_batches and not self._deferred and self._has_lease():
+                self.pending_batches[-1].consume_grants(self._socket.input)
             _wire.consume_events(self._socket.input, self._apply_event)
+        if self.pending_batches:
+            self._finish_batches()
+
+    def _finish_batches(self) -> None:
+        for batch in self.pending_batches:
+            batch.finish_if_answered()
+        self.pending_batches = [batch for batch in self.pending_batches if not batch.is_done]
+
+    def _fail_batches(self) -> None:
+        for batch in self.pending_batches:
+            batch.fail_unanswered()
+        self._finish_batches()
+
+    def _apply_batch_answer(self, body: bytes) -> None:
+        for batch in self.pending_batches:
+            if (request_id := _read_key(body)) in batch.unanswered_ids:
+                batch.apply_answer(request_id, body, self.output)
 
     def _apply_event(self, body: bytes) -> None:
         event_type = body[0]
@@ -295,6 +338,7 @@ class Connection:
         elif event_type == _wire.EVENT_DOWNGRADED:
             self._apply_downgrade(body)
         elif event_type in (_wire.EVENT_FAILED, _wire.EVENT_ADMIN):
+            self._apply_batch_answer(body)
             _finish_request(self.requests, _read_key(body), body)
         elif event_type in (_wire.EVENT_BLOCKING, _wire.EVENT_RECLAIM):
             if self._deferred:
@@ -349,6 +393,8 @@ class Connection:
         if request is not None:
             request.accept_grant(body)
             _finish_request(self.requests, request.id, body)
+        else:
+            self._apply_batch_answer(body)
 
     def _queue_notification(self, body: bytes) -> None:
         listener = self.listeners.get(_read_key(body))
@@ -398,6 +444,7 @@ class Connection:
             if body[0] == _wire.EVENT_GRANTED and request and request.has_accepted_grant():
                 self._apply_grant(body)
         self._deferred.clear()
+        self._fail_batches()
         self.output.clear()
         self._confirmations = dict(enumerate([*self.releases.values(), *self.downgrades.values()]))
         snapshot = Snapshot(self)
@@ -420,6 +467,7 @@ class Connection:
         for key in list(self._confirmations):
             _finish_request(self._confirmations, key, bytes([_wire.EVENT_RESUMED]))
         _wire.consume_events(self._socket.input, self._apply_event)
+        self._finish_batches()
         self.flush_output()
 
     def _end_session(self) -> None:
@@ -449,6 +497,8 @@ class Connection:
             for table in (self.requests, self.releases, self.downgrades, self._confirmations):
                 for key in list(table):
                     _finish_request(table, key, b"")
+            self._fail_batches()
+            self.batches.clear()
             for listener in self.listeners.values():
                 self.callbacks.put((listener, b""))
             self.listeners.clear()

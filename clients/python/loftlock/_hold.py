@@ -26,7 +26,7 @@ from ._errors import (
     Timeout,
     UnavailableError,
 )
-from ._grant import Grant
+from ._grant import Grant, release_grants
 from ._handle import LockRequest, wait_or_cancel
 from ._interrupts import mutex, reraise_interrupt, run_atomically
 from ._links import LinkSearch, add_links
@@ -123,8 +123,12 @@ class Hold:
                 connection.holds[grant] = self
         resolution.pin = None  # The grants keep it.
 
-    def resolve_file(self, path: bytes, is_locked: bool) -> Steps[Resolution]:
-        """Return the names of the file at `path`."""
+    def release(self, confirm: bool) -> Steps[None]:
+        """Release the grants; see Grant.release."""
+        return release_grants(self.grants, confirm)
+
+    def get_boot_id(self) -> Steps[bytes]:
+        """Return the boot ID of the machine, which a container may hide."""
         connection = self.connection
         if not connection.boot_id and is_boot_id_replaced():
             try:
@@ -134,7 +138,11 @@ class Hold:
                 self._get_remaining_time()
                 raise
             connection.boot_id = status.get("process", {}).get("boot_id", "").encode()
-        boot_id = connection.boot_id or read_boot_id()
+        return connection.boot_id or read_boot_id()
+
+    def resolve_file(self, path: bytes, is_locked: bool) -> Steps[Resolution]:
+        """Return the names of the file at `path`."""
+        boot_id = yield from self.get_boot_id()
         lockspace = self.options.encoded_lockspace
         call = functools.partial(resolve_path, path, lockspace, boot_id, is_locked)
         may_block = not self.is_async and self.deadline == math.inf
@@ -326,6 +334,9 @@ class Hold:
         if connection.holds:  # _check_self_deadlock needs the ticket.
             flags |= _wire.FLAG_REPORT_QUEUED
         target = _wire.encode_target(modes, name.lockspace, name.name)
+        if options.labels:
+            options.check_support(connection)
+            target = options.encoded_labels + target
         if options.byte_range:
             connection.check_range_support()
             flags |= _wire.FLAG_RANGE

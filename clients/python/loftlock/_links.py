@@ -47,6 +47,7 @@ class LinkSearch:
         assert resolution.file
         self._connection = connection
         self._file = resolution.file
+        self._other_inodes = resolution.other_inodes
         self._path = resolution.path
         self._volume = resolution.volume
         self._get_remaining_time = get_remaining_time
@@ -136,7 +137,11 @@ class LinkSearch:
             revalidate_path(os.path.dirname(path))
         with translate_errors("examine", path):
             try:
-                return os.path.samestat(os.lstat(path), self._file)
+                status = os.lstat(path)
+                is_linked = (
+                    status.st_ino == self._file.st_ino or status.st_ino in self._other_inodes
+                )
+                return is_linked and status.st_dev == self._file.st_dev
             except OSError as error:
                 if error.errno not in (*MISSING_ERRORS, errno.ELOOP):
                     raise

@@ -9,8 +9,9 @@ from typing import TYPE_CHECKING, TypedDict
 
 from . import _wire
 from ._client import Client
+from ._connection import Connection
 from ._grant import Grant
-from ._resource import Kind, Mode, check_byte_range, encode_lockspace
+from ._resource import Kind, Mode, check_byte_range, encode_labels, encode_lockspace
 from ._steps import Call
 
 if TYPE_CHECKING:
@@ -27,6 +28,7 @@ class LockArguments(TypedDict, total=False):
     confirm_release: bool
     allow_delegation: bool
     byte_range: range | None
+    labels: Mapping[str, object] | None
     owner: int
     read_value: bool
     on_blocking: Callable[[Grant, Mode], object] | None
@@ -58,6 +60,7 @@ class LockOptions:
             because compatible grants may then share a sequence number (journal/python-client.md).
             Use it for files that many nodes read.
         byte_range: Lock only these bytes, in PR or EX. It conflicts only with other ranges.
+        labels: Keys and values that listings and conflict errors show for the holder.
         owner: A nonzero number names the thread of control for deadlock detection.
         read_value: Return the value block with each grant.
         on_blocking: Called when a grant blocks a waiter, with the waiter's mode.
@@ -80,6 +83,7 @@ class LockOptions:
     confirm_release: bool = True
     allow_delegation: bool = False
     byte_range: range | None = None
+    labels: Mapping[str, object] | None = None
     owner: int = 0
     read_value: bool = False
     on_blocking: Callable[[Grant, Mode], object] | None = None
@@ -101,11 +105,13 @@ class LockOptions:
         if self.byte_range is not None:
             for mode in self.modes.values():
                 check_byte_range(self.byte_range, mode)
+        self.encoded_labels = encode_labels(self.labels) if self.labels else b""
         self.flags = (
             (_wire.FLAG_VALUE if self.read_value else 0)
             | (_wire.FLAG_NOTIFY if self.on_blocking else 0)
             | (_wire.FLAG_RECLAIMABLE if self.on_reclaim else 0)
             | (_wire.FLAG_ALLOW_DELEGATION if self.allow_delegation else 0)
+            | (_wire.FLAG_LABELS if self.labels else 0)
         )
         self.has_callback = bool(self.on_blocking or self.on_reclaim or self.on_lost)
         if self.has_callback:
@@ -121,6 +127,11 @@ class LockOptions:
         if kind is not None:
             raise ValueError(f"kind is {kind!r}, but mode is a mapping that names the kinds")
         return dict(sorted((Kind.parse(key), Mode.parse(value)) for key, value in mode.items()))
+
+    def check_support(self, connection: Connection) -> None:
+        """Raise UnavailableError if the daemon does not know an option."""
+        if self.labels:
+            connection.check_version("labels", _wire.LABEL_VERSION)
 
     def overlaps(self, other: LockOptions) -> bool:
         """Return whether both lock the whole resource, or ranges with a common byte."""

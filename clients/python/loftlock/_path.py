@@ -10,6 +10,7 @@ import resource
 import stat
 import time
 import weakref
+from collections.abc import Container
 from typing import NamedTuple
 
 from ._coherence import MISSING_ERRORS
@@ -59,6 +60,7 @@ class Resolution:
         "file",
         "is_opaque",
         "names",
+        "other_inodes",
         "path",
         "path_names",
         "pin",
@@ -79,6 +81,7 @@ class Resolution:
         self.volume = _NO_VOLUME
         self.pin: InodePin | None = None
         self.file: os.stat_result | None = None
+        self.other_inodes: Container[int] = ()  # of further files whose links a search also finds
         # Only a private root exists of `path`. The lock has the sequence numbers and value block of
         # the opaque name, and its volume's names only exclude spellings that the holder creates.
         self.is_opaque = False
@@ -140,7 +143,7 @@ class InodePin:
 _pins: weakref.WeakValueDictionary[object, InodePin] = weakref.WeakValueDictionary()
 
 
-def _pin_inode(path: bytes, status: os.stat_result) -> InodePin:
+def pin_inode(path: bytes, status: os.stat_result) -> InodePin:
     """Return the pin of `path`, which the locks of a directory's missing files share."""
     key = (path, status.st_dev, status.st_ino)
     if (pin := _pins.get(key)) is None or pin._descriptor < 0:
@@ -224,7 +227,7 @@ def _resolve_names(
         entry = b"entry/%d/%s" % (stats[parent_depth - 1].st_ino, resolved.name.rpartition(b"/")[2])
         names.append(ResourceName(volume.lockspace, volume.prefix + entry))
         if is_locked and not exists:
-            resolution.pin = _pin_inode(resolution.directory, deepest)
+            resolution.pin = pin_inode(resolution.directory, deepest)
     if exists and not resolution.is_opaque:
         resolution.file = deepest
         names.append(
@@ -234,7 +237,7 @@ def _resolve_names(
             resolution.common_names.append(names[-1])
         # A waiter's pin would make NFS keep a file that the holder removes.
         if is_locked:
-            resolution.pin = _pin_inode(resolved.name, deepest)
+            resolution.pin = pin_inode(resolved.name, deepest)
     if ResourceName(lockspace or b"default", names[0].name) in names[1:]:
         message = "the mount's lockspace reserves this name: use the absolute path"
         raise OSError(errno.EINVAL, message, path)

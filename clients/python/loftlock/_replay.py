@@ -10,18 +10,24 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
 from . import _wire
+from ._batch import Batch, BatchHandle
 from ._request import GrantedLock, Request
 
 _ValueT = TypeVar("_ValueT")
 
-_LASTING_FLAGS = _wire.FLAG_NOTIFY | _wire.FLAG_VALUE | _wire.FLAG_RECLAIMABLE | _wire.FLAG_RANGE
+_LASTING_FLAGS = (
+    _wire.FLAG_NOTIFY
+    | _wire.FLAG_VALUE
+    | _wire.FLAG_RECLAIMABLE
+    | _wire.FLAG_RANGE
+    | _wire.FLAG_LABELS
+)
 _KINDS = range(3)
 
 # Offsets in a request frame, which starts with its length.
 _TYPE_OFFSET = 4
 _ID_OFFSET = 5
 _FLAG_VALUES_CONFIRMED = 0x1000
-_FLAGS_OFFSET = 13  # in Lock and Convert
 _HANDLE_OFFSETS = {_wire.REQUEST_CONVERT: 9, _wire.REQUEST_DOWNGRADE: 5, _wire.REQUEST_UNLOCK: 5}
 
 _QUEUED = struct.Struct("<5xBQIII")  # kind, ticket, handles
@@ -31,6 +37,7 @@ _REPLAY = struct.Struct("<QBBIQIQIQ")
 class ConnectionTables(Protocol):
     """The part of a Connection that has the daemon's handles."""
 
+    batches: set[Batch]
     handles: dict[int, GrantedLock]
     requests: dict[int, Request]
     releases: dict[int, Request]
@@ -50,7 +57,7 @@ class HeldLock(NamedTuple):
     def encode_replay(self, request_id: int) -> bytearray:
         """Encode the Lock request that takes over the lock."""
         handle = self.handle
-        flags, byte_range, target = _split_frame(handle.frame)
+        flags, options, target = _wire.split_frame(handle.frame)
         kind = [kind for kind in _KINDS if target[kind] != _wire.NO_MODE][handle.index]
         numbers, sequences = (
             _list_by_kind(kind, handle.number),
@@ -59,7 +66,7 @@ class HeldLock(NamedTuple):
         block = _encode_block(0, 0, self.is_converting, numbers, sequences)
         target = bytes(_list_by_kind(kind, self.mode, _wire.NO_MODE)) + target[len(_KINDS) :]
         flags = flags & _LASTING_FLAGS | (0 if self.is_downgrading else _FLAG_VALUES_CONFIRMED)
-        frame = _join_frame(handle.frame, flags, byte_range + block + target)
+        frame = _join_frame(handle.frame, flags, options + block + target)
         _wire.UINT32.pack_into(frame, _ID_OFFSET, request_id)
         return frame
 
@@ -70,6 +77,7 @@ class Snapshot:
     def __init__(self, connection: ConnectionTables) -> None:
         """The caller holds the mutex."""
         handles = [handle for handle in list(connection.handles.values()) if not handle.is_released]
+        handles += [BatchHandle(batch, key) for batch in connection.batches for key in batch.grants]
         conversions = {handle.conversion for handle in handles}
         self.canceled_requests: list[Request] = []
         self._repeated_requests: list[Request] = []
@@ -102,8 +110,8 @@ class Snapshot:
             sequences = _list_by_kind(kind, lock.handle.sequence if lock else 0)
             block = _encode_block(ticket, kind, False, numbers, sequences)
             frame = self._translate_frames(request.frame)
-            flags, byte_range, remainder = _split_frame(frame)
-            yield _join_frame(frame, flags, byte_range + block + remainder)
+            flags, options, remainder = _wire.split_frame(frame)
+            yield _join_frame(frame, flags, options + block + remainder)
 
     def update_connection(self, connection: ConnectionTables) -> None:
         """Queue the requests without a ticket again, and replace every handle, under the mutex."""
@@ -112,7 +120,9 @@ class Snapshot:
         for lock in self.locks:
             lock.handle.number = self.new_numbers[lock.handle.number]
         held = [lock.handle for lock in self.locks if not lock.handle.is_released]
-        connection.handles = {handle.number: handle for handle in held}
+        connection.handles = {
+            each.number: each for each in held if not isinstance(each, BatchHandle)
+        }
         connection.listeners = self._translate_keys(connection.listeners)
         connection.releases = self._translate_keys(connection.releases)
         connection.downgrades = self._translate_keys(connection.downgrades)
@@ -143,17 +153,8 @@ def _encode_block(
     return _REPLAY.pack(ticket, kind, is_converting, *fields)
 
 
-def _split_frame(frame: bytes) -> tuple[int, bytes, bytes]:
-    """Return the flags of a Lock or Convert, its encoded range if any, and the later fields."""
-    flags, start = frame[_FLAGS_OFFSET], _FLAGS_OFFSET + 1
-    if flags >= 0x80:
-        flags, start = flags & 0x7F | frame[start] << 7, start + 1
-    end = start + (_wire.RANGE.size if flags & _wire.FLAG_RANGE else 0)
-    return flags, frame[start:end], frame[end:]
-
-
 def _join_frame(original: bytes, flags: int, fields: bytes) -> bytearray:
     """Return `original` up to its flags, followed by `flags` with FLAG_REPLAY and by `fields`."""
     encoded_flags = bytes([flags & 0x7F | 0x80, (flags | _wire.FLAG_REPLAY) >> 7])
-    body = original[_TYPE_OFFSET:_FLAGS_OFFSET] + encoded_flags + fields
+    body = original[_TYPE_OFFSET : _wire.FLAGS_OFFSET] + encoded_flags + fields
     return bytearray(_wire.encode_frame(body))

@@ -50,10 +50,13 @@ class GrantedLock(Protocol):
 
     frame: bytes
     index: int
-    is_released: bool
     mode: Mode
     number: int
     sequence: int
+
+    @property
+    def is_released(self) -> bool:
+        """Whether the lock was released."""
 
     @property
     def conversion(self) -> Request | None:

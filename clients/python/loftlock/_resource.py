@@ -5,10 +5,13 @@ from __future__ import annotations
 import enum
 import os
 import posixpath
+import re
+from collections.abc import Mapping
 from typing import AnyStr, TypeVar, Union
 
 MAX_NAME_LENGTH = 4096
 MAX_LOCKSPACE_LENGTH = 64
+MAX_LABELS_LENGTH = 255
 ALL_BYTES = range(2**64)
 
 Name = Union[str, bytes, os.PathLike[str], os.PathLike[bytes]]
@@ -104,3 +107,21 @@ def _encode_field(label: str, text: Name, min_length: int, max_length: int) -> b
     if not min_length <= len(encoded) <= max_length:
         raise ValueError(f"{label} has {len(encoded)} bytes: expected {min_length} to {max_length}")
     return encoded
+
+
+def encode_labels(labels: Mapping[str, object]) -> bytes:
+    """Return the field of a Lock request for `labels`, or raise ValueError."""
+    if not isinstance(labels, Mapping):
+        raise TypeError(f"labels is {labels!r}: expected a mapping from keys to values")
+    for key, value in labels.items():
+        if not isinstance(key, str) or not re.fullmatch(r"[A-Za-z0-9_./-]+", key):
+            raise ValueError(f"a label's key is {key!r}: expected letters, digits and _./-")
+        if not isinstance(value, (str, int)) or re.search(
+            "[\0-\x1f\x7f-\x9f\ud800-\udfff]", str(value)
+        ):
+            message = "expected an integer, or text without control characters"
+            raise ValueError(f"label {key!r} is {value!r}: {message}")
+    text = "\n".join(f"{key}={value}" for key, value in sorted(labels.items())).encode()
+    if len(text) > MAX_LABELS_LENGTH:
+        raise ValueError(f"the labels have {len(text)} bytes: expected at most {MAX_LABELS_LENGTH}")
+    return bytes([len(text)]) + text

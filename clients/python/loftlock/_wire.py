@@ -16,11 +16,12 @@ from ._errors import (
 )
 from ._resource import Kind, Mode
 
-VERSIONS = (1, 2, 3, 4)
+VERSIONS = (1, 2, 3, 4, 5)
 CLOCK_VERSION = 2  # the first whose Welcome has the daemon's clock
 RANGE_VERSION = 2  # the first with byte ranges
 REPLAY_VERSION = 3  # the first whose sessions outlast their daemon
 TIMEOUT_VERSION = 4  # the first whose Welcome has the daemon's failure_timeout
+LABEL_VERSION = 5  # the first with labels
 VALUE_SIZE = 64
 NO_MODE = 7
 MAX_ID = 0xFFFFFFFF
@@ -37,6 +38,7 @@ FLAG_ALLOW_DELEGATION = 0x80
 FLAG_IGNORE_WAITERS = 0x200
 FLAG_RANGE = 0x400
 FLAG_REPLAY = 0x800
+FLAG_LABELS = 0x2000
 
 PATH_REMOTE = 0x01
 
@@ -85,6 +87,9 @@ _CONVERT = struct.Struct("<IBIIBB")
 _DOWNGRADE = struct.Struct("<IBIBBB")
 _UNLOCK = struct.Struct("<IBIBB")
 
+LOCK_BODY_OFFSET = _HEADER.size  # of what follows the ID
+FLAGS_OFFSET = 13  # in Lock and Convert
+
 GrantFields = tuple[int, int, Optional[bytes], int]  # handle, sequence number, value block, path
 
 HELLO = struct.pack("<IBHH", 5, 1, VERSIONS[0], VERSIONS[-1])
@@ -127,6 +132,22 @@ def encode_lock(request_id: int, owner: int, flags: int, target: bytes) -> bytes
     return _LOCK.pack(10 + len(target), 2, request_id, owner, flags) + target
 
 
+def encode_locks(ids: range, bodies: list[bytes]) -> list[bytes]:
+    """Encode a Lock for each of `bodies`, which start at LOCK_BODY_OFFSET."""
+    pack = _HEADER.pack
+    return [pack(5 + len(body), 2, request_id) + body for request_id, body in zip(ids, bodies)]
+
+
+def split_frame(frame: bytes) -> tuple[int, bytes, bytes]:
+    """Return the flags of a Lock or Convert, its encoded range and labels, and the later fields."""
+    flags, start = frame[FLAGS_OFFSET], FLAGS_OFFSET + 1
+    if flags >= 0x80:
+        flags, start = flags & 0x7F | frame[start] << 7, start + 1
+    end = start + (RANGE.size if flags & FLAG_RANGE else 0)
+    end += 1 + frame[end] if flags & FLAG_LABELS else 0
+    return flags, frame[start:end], frame[end:]
+
+
 def encode_convert(request_id: int, handle: int, flags: int, mode: int) -> bytes:
     """Encode Convert."""
     return _CONVERT.pack(11, REQUEST_CONVERT, request_id, handle, flags, mode)
@@ -141,6 +162,12 @@ def encode_downgrade(handle: int, flags: int, mode: int, value: bytes) -> bytes:
 def encode_unlock(handle: int, flags: int, value: bytes) -> bytes:
     """Encode Unlock. An empty `value` leaves the value block as it is."""
     return _UNLOCK.pack(7 + len(value), REQUEST_UNLOCK, handle, flags, bool(value)) + value
+
+
+def encode_unlocks(handles: list[int], flags: int) -> bytes:
+    """Encode an Unlock without a value for each of `handles`."""
+    pack = _UNLOCK.pack
+    return b"".join([pack(7, REQUEST_UNLOCK, handle, flags, 0) for handle in handles])
 
 
 def encode_cancel(request_id: int) -> bytes:

@@ -42,7 +42,7 @@ class ScriptedDaemonTestCase(unittest.TestCase):
         self.daemon, _ = self.listener.accept()
         self.addCleanup(self.daemon.close)
         self.daemon.settimeout(TIMEOUT)
-        self.assertEqual(self.read_request(), bytes([1, 1, 0, 4, 0]))
+        self.assertEqual(self.read_request(), bytes([1, 1, 0, 5, 0]))
         self.send_welcome()
 
     def read_request(self):
