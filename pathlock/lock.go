@@ -1,6 +1,7 @@
 package pathlock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,10 @@ type Lock struct {
 	client     *loftlock.Client
 	resolution *Resolution
 	locks      []*loftlock.Lock // one for each of resolution.Names
+	intentions *intentionSet
+	guards     *guardSet
+	// jobLockspace, unless it is empty, replaces the lockspace of each name.
+	jobLockspace string
 	// pin is guarded by the mutex of watch.
 	pin      *inodePin
 	watch    pathWatch
@@ -38,9 +43,10 @@ func Acquire(
 	ctx context.Context, client *loftlock.Client, file loftlock.File, kind loftlock.Kind, mode loftlock.Mode,
 	options ...loftlock.Option,
 ) (*Lock, error) {
-	lock := &Lock{client: client, isWriter: mode.Covers(loftlock.CW)}
+	lock := &Lock{client: client, isWriter: mode.Covers(loftlock.CW), intentions: newIntentionSet(client)}
 	if err := lock.acquireNames(ctx, file, kind, mode, options); err != nil {
-		_ = lock.releaseLocks(ctx, lock.locks) // err is the one to report.
+		lock.intentions.abandon()
+		_ = lock.releaseNames(ctx) // err is the one to report.
 		return nil, err
 	}
 	resolution := lock.resolution
@@ -76,24 +82,77 @@ func (l *Lock) acquireNames(
 			return err
 		}
 		resolution = resolution.withLinks(links)
-		if err := l.adoptResolution(ctx, resolution); err != nil || len(l.locks) == len(resolution.Names) {
+		if err := l.adoptJob(ctx, resolution, kind, mode); err != nil {
 			return err
 		}
-		for _, name := range resolution.Names[len(l.locks):] {
-			request := l.requestName
-			if isKnown, isLink := links[name.Name]; isLink && !isKnown {
-				request = l.requestPossibleLink
+		if err := l.adoptResolution(ctx, resolution); err != nil {
+			return err
+		}
+		isComplete := len(l.locks) == len(resolution.Names)
+		l.intentions.sendRequests(resolution.listIntentions(mode))
+		// The first name is requested before the answers arrive, which saves their round trip.
+		if !isComplete {
+			if err := l.acquireNextName(ctx, kind, mode, links, options); err != nil {
+				return err
 			}
-			granted, err := request(ctx, name.Resource(kind), name.SelectMode(mode), options)
-			if err != nil {
-				return fmt.Errorf("name %q: %w", name.Name, err)
+		}
+		err = l.intentions.waitForAnswers(ctx)
+		if errors.Is(err, loftlock.ErrWouldBlock) && !isComplete && l.locks[len(l.locks)-1].Path()&loftlock.PathQueued != 0 {
+			l.intentions.sendRequests(resolution.listIntentions(mode)) // The conflict may have ended during the wait.
+			err = l.intentions.waitForAnswers(ctx)
+		}
+		if errors.Is(err, loftlock.ErrWouldBlock) {
+			if err = l.releaseNames(ctx); err == nil {
+				err = l.intentions.resolveConflict(ctx, !session.HasNoWait(options))
 			}
-			l.locks = append(l.locks, granted)
+			if err == nil {
+				continue
+			}
+		}
+		for err == nil && len(l.locks) < len(resolution.Names) {
+			err = l.acquireNextName(ctx, kind, mode, links, options)
+		}
+		if err != nil || isComplete {
+			return err
 		}
 		if err := callStorage(ctx, resolution.revalidateCaches); err != nil {
 			return err
 		}
 	}
+}
+
+// adoptJob releases all names if next belongs to another enclosing job than they do.
+func (l *Lock) adoptJob(ctx context.Context, next *Resolution, kind loftlock.Kind, mode loftlock.Mode) error {
+	if l.resolution != nil && l.resolution.Path == next.Path && l.resolution.inodeName == next.inodeName {
+		return nil
+	}
+	lockspace, err := next.findJobLockspace(ctx, l.client, kind, mode)
+	if err != nil || lockspace == l.jobLockspace {
+		return err
+	}
+	l.jobLockspace = lockspace
+	return l.releaseNames(ctx)
+}
+
+func (l *Lock) acquireNextName(ctx context.Context, kind loftlock.Kind, mode loftlock.Mode, links lockedLinks, options []loftlock.Option) error {
+	name, request := l.resolution.Names[len(l.locks)], l.requestName
+	if isKnown, isLink := links[name.Name]; isLink && !isKnown {
+		request = l.requestPossibleLink
+	}
+	target := name.Resource(kind)
+	target.Lockspace = cmp.Or(l.jobLockspace, target.Lockspace)
+	granted, err := request(ctx, target, name.SelectMode(mode), options)
+	if err != nil {
+		return fmt.Errorf("name %q: %w", name.Name, err)
+	}
+	l.locks = append(l.locks, granted)
+	return nil
+}
+
+func (l *Lock) releaseNames(ctx context.Context) error {
+	locks := l.locks
+	l.locks = nil
+	return releaseLocks(ctx, l.client, locks)
 }
 
 func (l *Lock) requestName(
@@ -150,19 +209,19 @@ func (l *Lock) adoptResolution(ctx context.Context, next *Resolution) error {
 	}
 	outdated := l.locks[keptCount:]
 	l.resolution, l.locks = next, l.locks[:keptCount]
-	return l.releaseLocks(ctx, outdated)
+	return releaseLocks(ctx, l.client, outdated)
 }
 
 // releaseLocks releases locks in one write, and waits for the confirmations.
-func (l *Lock) releaseLocks(ctx context.Context, locks []*loftlock.Lock) (err error) {
+func releaseLocks(ctx context.Context, client *loftlock.Client, locks []*loftlock.Lock) (err error) {
 	results := make(chan error, len(locks))
-	l.client.BeginBatch()
+	client.BeginBatch()
 	for _, lock := range slices.Backward(locks) {
 		if err := lock.UnlockWithCallback(func(result loftlock.Result) { results <- result.Err }); err != nil {
 			results <- err
 		}
 	}
-	l.client.EndBatch()
+	client.EndBatch()
 	for range locks {
 		select {
 		case result := <-results:
@@ -183,7 +242,7 @@ func (l *Lock) Sequence() uint64 {
 	// numbers, to the master of each name. So the next grant of any name is higher.
 	sequences := l.Sequences()
 	maps.DeleteFunc(sequences, func(name Name, _ uint64) bool { return l.resolution.isExclusionOnly(name) })
-	return slices.Max(slices.Collect(maps.Values(sequences)))
+	return max(slices.Max(slices.Collect(maps.Values(sequences))), l.guards.getSequence())
 }
 
 // Sequences returns the sequence number of each name's grant, as listings show them.
@@ -260,5 +319,5 @@ func (l *Lock) Unlock(ctx context.Context) error {
 	l.pin.release()
 	l.pin = nil
 	l.watch.mutex.Unlock()
-	return errors.Join(flushErr, pathErr, l.releaseLocks(ctx, l.locks))
+	return errors.Join(flushErr, pathErr, releaseLocks(ctx, l.client, slices.Concat(l.locks, l.guards.release(), l.intentions.release())))
 }

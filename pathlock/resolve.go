@@ -84,6 +84,8 @@ type Resolution struct {
 	pathNames []Name
 	// fcntlName is the resource of the file's fcntl locks on a Loftlock mount. It is set if the file exists.
 	fcntlName Name
+	// entryAccessName is that of the last component, or of the first missing one. It is empty for a mount point.
+	entryAccessName string
 	// directory is the nearest existing directory above Path.
 	directory string
 	volume    volume
@@ -209,6 +211,9 @@ func resolveNames(
 	r.Names = append(r.Names, r.pathNames...)
 	if parentDepth > 0 && len(inodes) >= parentDepth && inodes[parentDepth-1].device == deepest.device {
 		r.addVolumeName(fmt.Sprintf("entry/%d/%s", inodes[parentDepth-1].number, components[parentDepth]))
+	}
+	if depth := min(len(inodes), parentDepth); depth > 0 && inodes[depth-1].device == deepest.device && r.Path != r.volume.mount.Mountpoint {
+		r.entryAccessName = resource.FormatEntryAccessName(inodes[depth-1].number, components[depth])
 	}
 	if r.exists && !r.isOpaque {
 		r.addVolumeName(fmt.Sprintf("flock/%d", deepest.number))

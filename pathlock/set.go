@@ -32,8 +32,10 @@ type Member struct {
 type Set struct {
 	client *loftlock.Client
 	// files has an element for each member. Two spellings of one file share their locks, which distinct has once.
-	files    []*Lock
-	distinct []*session.Lock
+	files      []*Lock
+	distinct   []*session.Lock
+	intentions *intentionSet
+	guards     *guardSet
 	// publishers make the changes to directories on NFS 3 visible.
 	publishers []func() error
 }
@@ -49,11 +51,29 @@ func LockAll(ctx context.Context, client *loftlock.Client, members []Member, opt
 		return nil, err
 	}
 	if err = request.acquireNames(ctx); err != nil {
+		request.intentions.abandon()
 		request.names.Abandon(ctx)
 		return nil, err
 	}
-	set := &Set{client: client, files: request.files, distinct: request.names.ListLocks()}
+	set := &Set{client: client, files: request.files, distinct: request.names.ListLocks(), intentions: request.intentions}
 	set.prepareFiles(ctx, request.members)
+	return set, nil
+}
+
+// LockAllScope is [LockAll] with a scope for each member; see [AcquireScope].
+func LockAllScope(ctx context.Context, client *loftlock.Client, members []Member, scope Scope, options ...loftlock.Option) (set *Set, err error) {
+	if scope == (Scope{}) || session.CheckSetSize(len(members)) != nil {
+		return LockAll(ctx, client, members, options...)
+	}
+	request := scopeRequest{client: client, scope: scope, mayWait: !session.HasNoWait(options), members: members}
+	guards, err := request.acquire(ctx, func() (func(context.Context) error, error) {
+		set, err = LockAll(ctx, client, members, options...)
+		return set.Unlock, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	set.guards = guards
 	return set, nil
 }
 
@@ -105,7 +125,7 @@ func (s *Set) Sequence() (sequence uint64) {
 			}
 		}
 	}
-	return sequence
+	return max(sequence, s.guards.getSequence())
 }
 
 // Sequences is like [Lock.Sequences].
@@ -164,7 +184,11 @@ func (s *Set) Unlock(ctx context.Context) error {
 		lock.pin = nil
 		lock.watch.mutex.Unlock()
 	}
-	return errors.Join(flushErr, summarizeErrors(pathErrors), (*session.Client)(s.client).UnlockAll(ctx, s.distinct))
+	locks := slices.Clip(s.distinct)
+	for _, lock := range slices.Concat(s.guards.release(), s.intentions.release()) {
+		locks = append(locks, (*session.Lock)(lock))
+	}
+	return errors.Join(flushErr, summarizeErrors(pathErrors), (*session.Client)(s.client).UnlockAll(ctx, locks))
 }
 
 func (s *Set) flushFiles(ctx context.Context) error {

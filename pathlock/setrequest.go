@@ -41,11 +41,12 @@ func forEachConcurrently(count int, visit func(cache *directoryCache, index int)
 
 // setRequest is the state of LockAll until the grant.
 type setRequest struct {
-	client  *loftlock.Client
-	members []Member
-	options []loftlock.Option
-	bootID  string
-	names   session.Set
+	client     *loftlock.Client
+	members    []Member
+	options    []loftlock.Option
+	bootID     string
+	names      session.Set
+	intentions *intentionSet
 	// These are indexed like members. searched is the file at the last search for hard links.
 	files    []*Lock
 	links    []lockedLinks
@@ -88,6 +89,9 @@ func (s *setRequest) acquireNames(ctx context.Context) error {
 		if err != nil || !hasChanged {
 			return err
 		}
+		if err := s.lockIntentions(ctx); err != nil {
+			return err
+		}
 		if pending, err = s.lockNames(ctx); err != nil {
 			return err
 		}
@@ -117,7 +121,12 @@ func (s *setRequest) resolveFiles(ctx context.Context, indexes []int) (hasChange
 	}
 	for position, index := range indexes {
 		file, next := s.files[index], resolutions[position].withLinks(s.links[index])
-		hasChanged = hasChanged || file.resolution == nil || !slices.Equal(file.resolution.Names, next.Names)
+		if file.resolution == nil || !slices.Equal(file.resolution.Names, next.Names) {
+			hasChanged = true
+			if file.jobLockspace, err = next.findJobLockspace(ctx, s.client, s.members[index].Kind, s.members[index].Mode); err != nil {
+				return false, s.newError(index, err)
+			}
+		}
 		file.resolution = next
 	}
 	return hasChanged, nil
@@ -182,6 +191,32 @@ func (s *setRequest) searchLinks(ctx context.Context, indexes []int, resolutions
 	return nil
 }
 
+// lockIntentions makes the set hold the intentions of the present names. If it lacks one, it first releases the names.
+func (s *setRequest) lockIntentions(ctx context.Context) (err error) {
+	var needed []loftlock.SetMember
+	owners := map[loftlock.SetMember]int{}
+	for index, file := range s.files {
+		if index > 0 && s.members[index-1].Mode == s.members[index].Mode && file.resolution.sharesIntentions(s.files[index-1].resolution) {
+			continue
+		}
+		for _, intention := range file.resolution.listIntentions(s.members[index].Mode) {
+			if _, isKnown := owners[intention]; !isKnown {
+				needed, owners[intention] = append(needed, intention), index
+			}
+		}
+	}
+	if s.intentions != nil && s.intentions.hasAll(needed) {
+		return nil
+	}
+	s.names.Abandon(ctx)
+	s.intentions.abandon()
+	s.intentions = newIntentionSet(s.client)
+	if err := s.intentions.acquire(ctx, needed, !session.HasNoWait(s.options)); err != nil {
+		return s.newError(owners[s.intentions.getFailedMember()], err)
+	}
+	return nil
+}
+
 // lockNames makes the set hold the present names, and returns the indexes of the members that have got a new lock.
 func (s *setRequest) lockNames(ctx context.Context) (grantedIndexes []int, err error) {
 	requested := make([]session.SetMember, 0, len(s.files)*len(s.files[0].resolution.Names))
@@ -190,7 +225,8 @@ func (s *setRequest) lockNames(ctx context.Context) (grantedIndexes []int, err e
 		for nameIndex, name := range file.resolution.Names {
 			member := &s.members[index]
 			requested, s.owners = append(requested, session.SetMember{
-				Lockspace: name.Lockspace, Name: name.Name, Kind: session.Kind(member.Kind), Mode: session.Mode(name.SelectMode(member.Mode)),
+				Lockspace: cmp.Or(file.jobLockspace, name.Lockspace), Name: name.Name, Kind: session.Kind(member.Kind),
+				Mode:           session.Mode(name.SelectMode(member.Mode)),
 				MayBeMountName: nameIndex > 0,
 			}), append(s.owners, index)
 		}

@@ -52,6 +52,7 @@ The exit status is that of COMMAND, 128+N if signal N ended it, or:
                                     76  the lock was lost, or its path changed`,
 		Example: "  loftlock run --read a.usd --write 'beauty.####.exr' --frames 1001-3000 -- render\n" +
 			"  loftlock run /shots/010/comp.nk -- nuke -x /shots/010/comp.nk\n" +
+			"  loftlock run --tree --enforce /shows/harbor/sq01 -- ./archive sq01\n" +
 			"  loftlock run -s -w 2.5 /assets/tree.usd -c 'usdcat /assets/tree.usd | wc -l'",
 		Version: formatVersion(),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -82,6 +83,8 @@ The exit status is that of COMMAND, 128+N if signal N ended it, or:
 	// As in flock(1), the last of the flags that set the mode wins.
 	set.VarPF(&modeAlias{&flags.mode, "PR"}, "shared", "s", "same as --mode PR").NoOptDefVal = "true"
 	set.VarPF(&modeAlias{&flags.mode, "EX"}, "exclusive", "x", "same as --mode EX").NoOptDefVal = "true"
+	set.BoolVar(&flags.options.Scope.Tree, "tree", false, "also conflict with the path locks below the directory")
+	set.BoolVar(&flags.options.Scope.Enforce, "enforce", false, "also make the other programs that use it on a Loftlock mount wait")
 	set.BoolVarP(&flags.isNonblocking, "nonblock", "n", false, "fail instead of waiting")
 	set.StringVarP(&flags.timeout, "timeout", "w", "",
 		"fail after `SECONDS`, which may be fractional or have a unit; 0 is -n")
@@ -156,6 +159,9 @@ func (f *runFlags) parseOptions(command *cobra.Command, arguments []string) (err
 	if options.Mode, err = loftlock.ParseMode(f.mode); err != nil {
 		return err
 	}
+	if err := checkScope(options); err != nil {
+		return err
+	}
 	if code := options.ConflictExitCode; code < 0 || code > math.MaxUint8 {
 		return fmt.Errorf("conflict exit code %d is outside 0 to 255", code)
 	}
@@ -167,6 +173,17 @@ func (f *runFlags) parseOptions(command *cobra.Command, arguments []string) (err
 		options.Timeout = 0
 	}
 	return err
+}
+
+func checkScope(options *lockrun.Options) error {
+	switch {
+	case !options.Scope.Tree && !options.Scope.Enforce:
+	case options.IsExact:
+		return errors.New("--tree and --enforce need a path, so they are incompatible with --exact")
+	case options.Mode != loftlock.PR && options.Mode != loftlock.EX:
+		return fmt.Errorf("--tree and --enforce need the mode PR or EX, and it is %v", options.Mode)
+	}
+	return nil
 }
 
 // parseSeconds accepts a number of seconds or a duration with a unit.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -198,6 +199,11 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 		if d.checkResource(call, &request) {
 			call.finish(json.Marshal(d.engine.GetCachedLocation(request.Lockspace, request.Name)))
 		}
+	case wire.AdminAncestors:
+		pid := c.pid
+		call.finishAsync(func(context.Context) (any, error) {
+			return wire.Ancestry{PID: pid, Ancestors: procfs.ListAncestors(int(pid))}, nil
+		})
 	case wire.AdminWatch:
 		c.startWatching(call, wire.WatchStart{FirstEpoch: request.FirstEpoch, FirstVersion: request.FirstVersion})
 	case wire.AdminDrain:

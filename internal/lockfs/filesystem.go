@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
@@ -45,6 +46,8 @@ type fileSystem struct {
 	gate       gate
 	handover   handoverListener
 	localLocks localLocks
+	// accessLocks is used by enforcer.
+	accessLocks *accesslock.Table
 	// lostLocks has the records that earlier mounts have left.
 	lostLocks atomic.Pointer[[]lostLocks]
 	// refusedHolders has the process IDs that hasLostLock has reported.

@@ -9,7 +9,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
-// errRepeatRequest ends the wait for an advisory lock, which may last hours. The request then enters the gate again.
+// errRepeatRequest ends the wait for an advisory or enforced lock, which may last hours. The request then enters the gate again.
 const errRepeatRequest = unix.ERESTART
 
 // gate counts the work in progress, and parks new work during a handover. A task is work outside a request.
@@ -135,7 +135,7 @@ func (fs *fileSystem) handleGatedRequest(request fusedev.Request, buffer []byte)
 		fs.gate.enterRequest(request, isOwn)
 		reply = fs.handleCountedRequest(request, buffer)
 		fs.gate.leaveRequest()
-		if request.GetOpcode() != fusedev.OpcodeSetLockWait || fusedev.GetReplyError(reply) != errRepeatRequest {
+		if fusedev.GetReplyError(reply) != errRepeatRequest {
 			return reply
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
@@ -22,7 +23,7 @@ const handoverVersion = 1
 const savedSlotCount = nameSlot + 1
 
 // formatLevel rises instead if only an older successor would be wrong, so that this release can still replace an older one.
-const formatLevel = 2
+const formatLevel = 3
 
 // descriptorIndex selects one of the descriptors that come with a mountState, or is noDescriptor.
 type descriptorIndex int
@@ -45,6 +46,7 @@ type mountState struct {
 	// Aliases maps the ID of each alias to that of its node.
 	Aliases        map[uint64]uint64
 	Handles        []savedHandle
+	AccessLocks    []accesslock.SavedHandle
 	AdvisoryLocks  []savedAdvisoryLock
 	Calls          []savedCall
 	HiddenFiles    []savedHiddenFile

@@ -226,7 +226,11 @@ func (t *callTable) prepareRestart(from caller) {
 
 // retainPins keeps pins until finish. The kernel may end the call without a final request, hence the timeout.
 func (c *systemCall) retainPins(pins pinSet, timeout time.Duration) {
-	unpin := sync.OnceFunc(pins.unpinAll)
+	c.retainUntilFinish(pins.unpinAll, timeout)
+}
+
+func (c *systemCall) retainUntilFinish(release func(), timeout time.Duration) {
+	unpin := sync.OnceFunc(release)
 	time.AfterFunc(timeout, unpin)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -234,6 +238,13 @@ func (c *systemCall) retainPins(pins pinSet, timeout time.Duration) {
 		c.unpinRetained[0]()
 		c.unpinRetained = c.unpinRetained[1:]
 	}
+}
+
+// isRestartOf reports whether the call has been restarted by a request for names.
+func (c *systemCall) isRestartOf(names []entryName) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.restart != nil && slices.EqualFunc(c.restart.names, names, func(a, b entryName) bool { return a.name == b.name })
 }
 
 // finish follows the final request of a call.

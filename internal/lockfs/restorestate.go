@@ -57,6 +57,9 @@ func (r *tableRestorer) restoreTables() error {
 			return fmt.Errorf("the open lock of inode %d: %w", r.nodes[saved.NodeID].inode, err)
 		}
 	}
+	if err := fs.accessLocks.RestoreHandles(fs.lifetime, state.AccessLocks); err != nil {
+		return err
+	}
 	for _, saved := range state.AdvisoryLocks {
 		if err := r.restoreAdvisoryLock(saved); err != nil {
 			return fmt.Errorf("an advisory lock of inode %d: %w", r.nodes[saved.NodeID].inode, err)

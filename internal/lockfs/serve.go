@@ -291,6 +291,7 @@ func (fs *fileSystem) connectDaemon(ctx context.Context, socketPath string) erro
 
 func (fs *fileSystem) setClient(client *loftlock.Client) {
 	fs.client = client
+	fs.accessLocks = fs.newAccessTable()
 	fs.locks = lockcache.New(fs.client, lockcache.Config{
 		MaxLockCount:         -1, // dropReference evicts whole nodes.
 		Options:              []loftlock.Option{loftlock.AllowDelegation()},
@@ -345,7 +346,7 @@ func (fs *fileSystem) createServer() (err error) {
 	if err := errors.Join(err, fs.dropPagesOnSuspension()); err != nil {
 		return err
 	}
-	fs.protocol = newProtocolServer(fs)
+	fs.protocol = newProtocolServer(&enforcer{fileSystem: fs})
 	fs.server, err = fusedev.NewServer(fs.kernel, fs.handleGatedRequest)
 	return err
 }

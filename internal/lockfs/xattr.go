@@ -79,6 +79,8 @@ func (fs *fileSystem) getVirtualAttribute(from caller, nodeID uint64, key string
 		switch key {
 		case inodeFamily, flockFamily, fcntlFamily:
 			content = fs.lockspace + "\x00" + fs.getResource(key, target, loftlock.Write).Name
+		case "access":
+			content = fs.getEntryAccessName(target)
 		case "source":
 			content = fs.source.pathInFileSystem
 		case "requests":

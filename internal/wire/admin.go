@@ -18,6 +18,7 @@ const (
 	AdminDrainNode   = "drain-node"   // Action, Node; an operator command
 	AdminRanges      = "ranges"       // Lockspace, Name, Kind, Range, Mode; answered with a LockDump of the conflicts
 	AdminLocation    = "location"     // Lockspace, Name; answered with Location; asks no other node
+	AdminAncestors   = "ancestors"    // answered with Ancestry; asks no other node
 	AdminMember      = "member"       // Node; answered with that node's own NodeStatus
 	AdminList        = "list"         // Filter, Node (zero for all); answered with LockListing
 )
@@ -68,6 +69,13 @@ func (r *AdminRequest) IsOperatorCommand() bool {
 		return true
 	}
 	return false
+}
+
+// Ancestry has process IDs as the daemon sees them, and so as listings show them.
+type Ancestry struct {
+	PID int32 `json:"pid"`
+	// Ancestors starts with the parent of PID.
+	Ancestors []int32 `json:"ancestors"`
 }
 
 // Location holds the nodes to which one node sends its requests for a name.

@@ -57,9 +57,16 @@ func acquireLock(ctx context.Context, options Options, shared sharedConnection) 
 	}
 	ctx, cancel := limitContext(ctx, options, timeout)
 	defer cancel()
+	if failed := checkInheritedFiles(ctx, options); failed != nil {
+		return nil, nil, failed
+	}
 	for {
 		lock, err := requestLock(ctx, client, options)
 		refusal, isRefused := errors.AsType[*loftlock.MemoryLimitError](err)
+		if err == nil && options.Scope != (pathlock.Scope{}) && !options.ReleasesOnExit {
+			// The lock is held, so Options.Timeout has ended. A restart of the daemon only delays the answer.
+			err = pathlock.ExportJob(context.WithoutCancel(ctx), client)
+		}
 		switch {
 		case err == nil:
 			if options.IsVerbose {
@@ -96,7 +103,7 @@ func requestLock(ctx context.Context, client *loftlock.Client, options Options) 
 		if options.IsExact {
 			return client.Lock(ctx, options.Resource, options.Mode, lockOptions...)
 		}
-		return pathlock.Acquire(ctx, client, options.getFile(), options.Resource.Kind, options.Mode, lockOptions...)
+		return pathlock.AcquireScope(ctx, client, options.getFile(), options.Resource.Kind, options.Mode, options.Scope, lockOptions...)
 	}
 	if lock, err := shareEnclosingLock(ctx, client, options, request); !errors.Is(err, loftlock.ErrWouldBlock) {
 		return lock, err

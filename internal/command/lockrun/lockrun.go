@@ -35,6 +35,7 @@ type Options struct {
 	// IsExact makes Resource.Name an opaque name instead of a path.
 	IsExact bool
 	Mode    loftlock.Mode
+	Scope   pathlock.Scope
 	// Timeout bounds the wait for the lock. Zero does not queue.
 	Timeout time.Duration
 	// ConflictExitCode reports a conflict or a timeout.

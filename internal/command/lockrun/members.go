@@ -167,7 +167,7 @@ func requestSet(ctx context.Context, client *loftlock.Client, options Options) (
 		lockOptions = append(lockOptions, loftlock.NoWait())
 	}
 	if !options.IsExact {
-		return pathlock.LockAll(ctx, client, options.members, lockOptions...)
+		return pathlock.LockAllScope(ctx, client, options.members, options.Scope, lockOptions...)
 	}
 	members := make([]loftlock.SetMember, len(options.members))
 	for index, member := range options.members {

@@ -3,6 +3,7 @@
 package fakedaemon
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -52,6 +54,8 @@ type Session struct {
 	Connection *net.UnixConn
 	t          testing.TB
 	input      []byte
+	// intentionCount is the number of grants by answerIntention.
+	intentionCount uint32
 }
 
 // Accept returns the next connection, before its hello has been read.
@@ -86,7 +90,11 @@ func (s *Session) readRequest(timeout time.Duration) (request wire.Request, err 
 			return request, err
 		}
 		if s.input = rest; body != nil {
-			return request, request.Decode(body)
+			request = wire.Request{}
+			if err := request.Decode(body); err != nil || !s.answerIntention(request) {
+				return request, err
+			}
+			continue
 		}
 		buffer := make([]byte, wire.MaxRequestFrameLength)
 		length, err := s.Connection.Read(buffer)
@@ -154,4 +162,20 @@ func NewGrant(request wire.Request, grants ...wire.Grant) wire.Event {
 // NewFailure returns the event that fails request with status.
 func NewFailure(request wire.Request, status wire.Status) wire.Event {
 	return wire.Event{Type: wire.EventFailed, ID: request.ID, Status: status}
+}
+
+// firstIntentionHandle is above the handles that scripts choose.
+const firstIntentionHandle = 1 << 10
+
+// answerIntention grants or releases a path lock's intention lock, which no script sees. It reports whether request was one.
+func (s *Session) answerIntention(request wire.Request) bool {
+	event := wire.Event{Type: wire.EventReleased, Handle: request.Handle}
+	if request.Type == wire.RequestLock && bytes.HasPrefix(request.Name, []byte(resource.TreePrefix)) {
+		event = NewGrant(request, wire.Grant{Handle: firstIntentionHandle + s.intentionCount, Sequence: 1})
+		s.intentionCount++
+	} else if request.Type != wire.RequestUnlock || request.Handle-firstIntentionHandle >= s.intentionCount {
+		return false
+	}
+	_, _ = s.Connection.Write(event.Append(nil)) // The client may have exited.
+	return true
 }

@@ -132,3 +132,14 @@ func parseStat(content []byte) (stat Stat, isValid bool) {
 	stat.StartTicks, errs[2] = strconv.ParseUint(string(fields[startTimeField]), 10, 64)
 	return stat, errors.Join(errs[:]...) == nil
 }
+
+// maxAncestorCount ends a walk that reused process IDs have turned into a cycle.
+const maxAncestorCount = 1024
+
+// ListAncestors returns the parent of process or thread pid, the parent of that, and so on, as far as /proc shows them.
+func ListAncestors(pid int) (ancestors []int32) {
+	for stat, _ := ReadStat(pid); stat.ParentPID > 0 && len(ancestors) < maxAncestorCount; stat, _ = ReadStat(stat.ParentPID) {
+		ancestors = append(ancestors, int32(stat.ParentPID))
+	}
+	return ancestors
+}

@@ -1,0 +1,357 @@
+package lockfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
+)
+
+// An enforced lock makes other programs wait before they open a file or change a name (journal/enforcement.md). A change
+// arrives under the kernel's lock of its directory, which the lock's holder may need. So it is restarted, and waits in
+// the restarted path walk.
+
+const (
+	// A mount caches one access lock for every filesPerAccessLock of its files, within these limits.
+	filesPerAccessLock                     = 8
+	minAccessLockCount, maxAccessLockCount = 64, 1 << 15
+	// terminationSignals end the wait for an enforced lock even if they have a handler. Programs expect no EINTR from others.
+	terminationSignals = 1<<(unix.SIGHUP-1) | 1<<(unix.SIGINT-1) | 1<<(unix.SIGQUIT-1) | 1<<(unix.SIGTERM-1) | 1<<(unix.SIGKILL-1)
+)
+
+func (fs *fileSystem) newAccessTable() *accesslock.Table {
+	return accesslock.NewTable(accesslock.Config{
+		Client: fs.client, Lockspace: fs.lockspace, QueryLocks: fs.queryLocks, ListProcesses: listProcesses,
+		MaxLockCount: min(max(fs.maxIdleCount/filesPerAccessLock, minAccessLockCount), maxAccessLockCount),
+	})
+}
+
+// listProcesses returns the process of a thread, followed by its ancestors.
+func listProcesses(threadID uint32) []int32 {
+	pid, isKnown := callerinfo.ReadNumber(threadID, "status", "Tgid", 10)
+	if !isKnown {
+		return nil
+	}
+	return append([]int32{int32(pid)}, procfs.ListAncestors(int(pid))...)
+}
+
+// enforcer is the fuse.RawFileSystem that the kernel calls. It holds the access locks around the calls of fileSystem.
+type enforcer struct {
+	*fileSystem
+	// interruptions has the error of each thread whose wait has failed, for its repeated request.
+	interruptions sync.Map
+}
+
+// accessCall is one request that an enforced lock may hold back.
+type accessCall struct {
+	*enforcer
+	from   caller
+	access accesslock.Access
+	// names identify the request in a restart, and lockedNodes are locked by the kernel until the reply.
+	names       []entryName
+	lockedNodes []*node
+}
+
+func (e *enforcer) newCall(cancel <-chan struct{}, header *fuse.InHeader, isWrite bool) *accessCall {
+	return &accessCall{enforcer: e, from: newCaller(cancel, header), access: accesslock.Access{ThreadID: header.Pid, IsWrite: isWrite}}
+}
+
+// addDirectory adds the entries that lead to directory, from the root on. It needs the mutex.
+func (c *accessCall) addDirectory(directory *node) {
+	start := len(c.access.Directories)
+	c.access.Directories = slices.Grow(c.access.Directories, 8)
+	for ; directory.parent != nil && len(c.access.Directories)-start < maxReopenDepth; directory = directory.parent {
+		c.access.Directories = append(c.access.Directories, accesslock.Entry{Inode: directory.parent.inode, Name: directory.name})
+	}
+	c.access.Directories = append(c.access.Directories, accesslock.Entry{Inode: c.root.inode})
+	slices.Reverse(c.access.Directories[start:])
+}
+
+// addFile needs the mutex.
+func (c *accessCall) addFile(name entryName) {
+	if name.parent == nil {
+		return
+	}
+	if entry := (accesslock.Entry{Inode: name.parent.inode, Name: name.name}); !slices.Contains(c.access.Files, entry) {
+		c.addDirectory(name.parent)
+		c.access.Files = append(c.access.Files, entry)
+	}
+}
+
+// addChangedName adds an entry that the request creates, removes or renames.
+func (c *accessCall) addChangedName(parentID uint64, name string) *accessCall {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if parent := c.nodesByID[parentID]; parent != nil {
+		c.addFile(entryName{parent, name})
+		c.names, c.lockedNodes = append(c.names, entryName{parent, name}), append(c.lockedNodes, parent)
+	}
+	return c
+}
+
+// addNode adds a file or directory that the request uses. The request does not say by which of its links.
+func (c *accessCall) addNode(id uint64) *accessCall {
+	target, err := c.referenceNode(id)
+	if err != nil {
+		return c // The request fails in the same way.
+	}
+	defer c.dropReference(target)
+	var stat unix.Statx_t
+	var lastLookup lookupResult
+	hasLinks := !target.isDirectory() &&
+		unix.Statx(target.descriptor, "", unix.AT_EMPTY_PATH|c.source.getStatFlags(), unix.STATX_NLINK, &stat) == nil && stat.Nlink > 1
+	if call := c.calls.findCall(c.from.threadID); hasLinks && call != nil {
+		lastLookup = call.getState().lastLookup
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// No lookup has this name, so the kernel never holds a lock during the restart's first request.
+	c.names = append(c.names, entryName{parent: target})
+	if target.isDirectory() {
+		c.addDirectory(target)
+		return c
+	}
+	c.addFile(entryName{target.parent, target.name})
+	if c.access.Inode = target.inode; !hasLinks {
+		return c
+	}
+	c.access.Files = append(c.access.Files, accesslock.Entry{Inode: target.inode})
+	for _, cached := range target.names.entries {
+		c.addFile(entryName{c.nodesByID[cached.parentID], cached.name})
+	}
+	if lastLookup.child == target {
+		c.addFile(lastLookup.entryName)
+	}
+	return c
+}
+
+// tryHold returns a *accesslock.ConflictError if the call must wait.
+func (c *accessCall) tryHold() (*accesslock.Hold, error) {
+	if hold := c.accessLocks.HoldCached(c.access); hold != nil {
+		return hold, nil
+	}
+	ctx, cancel := c.from.newContext(c.lifetime, false)
+	defer cancel()
+	hold, err := c.accessLocks.TryHold(ctx, c.access)
+	return hold, convertAccessError(ctx, err)
+}
+
+func convertAccessError(ctx context.Context, err error) error {
+	switch _, isConflict := errors.AsType[*accesslock.ConflictError](err); {
+	case err == nil || isConflict:
+		return err
+	case errors.Is(err, accesslock.ErrOwnSharedLock):
+		return unix.EDEADLK
+	}
+	return cmp.Or(context.Cause(ctx), errLocksUnavailable)
+}
+
+// waitAndHold ends with parent, or when the caller has a fatal signal or one of terminationSignals.
+func (c *accessCall) waitAndHold(parent context.Context, from caller, conflict *accesslock.ConflictError) (*accesslock.Hold, error) {
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	go func() {
+		select {
+		case <-from.interrupted:
+		case <-ctx.Done():
+		}
+		for ctx.Err() == nil && !from.hasTerminationSignal() {
+			time.Sleep(signalPollInterval)
+		}
+		cancel(unix.EINTR)
+	}()
+	hold, err := c.accessLocks.WaitAndHold(ctx, c.access, conflict)
+	return hold, convertAccessError(ctx, err)
+}
+
+func (c caller) hasTerminationSignal() bool {
+	readMask := func(key string) uint64 {
+		mask, _ := callerinfo.ReadNumber(c.threadID, "status", key, 16)
+		return mask
+	}
+	return (readMask("SigPnd")|readMask("ShdPnd"))&^readMask("SigBlk")&terminationSignals != 0
+}
+
+// acquireHold returns the locks of the call, or the error with which its request must fail.
+func (c *accessCall) acquireHold() (*accesslock.Hold, error) {
+	if err, isFound := c.interruptions.LoadAndDelete(c.from.threadID); isFound {
+		if errno, _ := err.(unix.Errno); errno != 0 {
+			c.calls.getCall(c.from.threadID).finish()
+			return nil, errno
+		}
+	}
+	hold, err := c.tryHold()
+	conflict, isConflict := errors.AsType[*accesslock.ConflictError](err)
+	if !isConflict {
+		return hold, err
+	}
+	call := c.calls.getCall(c.from.threadID)
+	if !call.getState().canRestart(c.names...) {
+		c.access.PassesWaiters = true
+		if hold, err = c.tryHold(); !errors.As(err, &conflict) {
+			return hold, err
+		}
+		if len(c.lockedNodes) > 0 {
+			call.finish()
+			return nil, unix.EBUSY
+		}
+		return c.waitAndHold(c.gate.getWaitContext(c.lifetime), c.from, conflict)
+	}
+	if len(c.lockedNodes) == 0 {
+		if hold, err = c.waitAndHold(c.gate.getWaitContext(c.lifetime), c.from, conflict); err != nil {
+			return nil, err
+		}
+		// The holder may have replaced the file or a directory, so the kernel must look the path up again.
+		err = call.startRestart(restart{names: c.names})
+		call.retainUntilFinish(hold.Release, restartTimeout)
+		return nil, err
+	}
+	for _, locked := range c.lockedNodes {
+		if locked.isDirectory() {
+			c.entries.expectRestart(locked)
+		}
+	}
+	return nil, call.startRestart(restart{names: c.names, prepare: func(from caller) {
+		hold, err := c.waitAndHold(c.lifetime, from, conflict)
+		if err == nil {
+			call.retainUntilFinish(hold.Release, restartTimeout)
+			return
+		}
+		// The restarted walk may fail, and then repeats no request.
+		c.interruptions.Store(from.threadID, unix.Errno(toStatus(err)))
+		time.AfterFunc(restartTimeout, func() { c.interruptions.Delete(from.threadID) })
+	}})
+}
+
+// run calls operation under the locks. If handle is not nil, they last until the handle that it then has is released.
+func (c *accessCall) run(handle *uint64, operation func() fuse.Status) fuse.Status {
+	if len(c.names) == 0 || c.isOwnRequest(c.from.threadID) || c.moves.isOwnThread(c.from.threadID) {
+		return operation()
+	}
+	hold, err := c.acquireHold()
+	if err != nil {
+		return toStatus(err)
+	}
+	status := operation()
+	if handle != nil && status.Ok() {
+		hold.KeepForHandle(*handle)
+	} else {
+		hold.Release()
+	}
+	if call := c.calls.findCall(c.from.threadID); call != nil && status != fuse.Status(unix.ESTALE) && call.isRestartOf(c.names) {
+		call.finish()
+	}
+	return status
+}
+
+// Open implements fuse.RawFileSystem.
+func (e *enforcer) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	call := e.newCall(cancel, &in.InHeader, in.Flags&(unix.O_ACCMODE|unix.O_TRUNC) != unix.O_RDONLY).addNode(in.NodeId)
+	return call.run(&out.Fh, func() fuse.Status { return e.fileSystem.Open(cancel, in, out) })
+}
+
+// OpenDir implements fuse.RawFileSystem.
+func (e *enforcer) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	call := e.newCall(cancel, &in.InHeader, false).addNode(in.NodeId)
+	return call.run(&out.Fh, func() fuse.Status { return e.fileSystem.OpenDir(cancel, in, out) })
+}
+
+// Create implements fuse.RawFileSystem.
+func (e *enforcer) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	call := e.newCall(cancel, &in.InHeader, true).addChangedName(in.NodeId, name)
+	return call.run(&out.Fh, func() fuse.Status { return e.fileSystem.Create(cancel, in, name, out) })
+}
+
+// Release implements fuse.RawFileSystem.
+func (e *enforcer) Release(cancel <-chan struct{}, in *fuse.ReleaseIn) {
+	e.accessLocks.ReleaseHandle(in.Fh)
+	e.fileSystem.Release(cancel, in)
+}
+
+// ReleaseDir implements fuse.RawFileSystem.
+func (e *enforcer) ReleaseDir(in *fuse.ReleaseIn) {
+	e.accessLocks.ReleaseHandle(in.Fh)
+	e.fileSystem.ReleaseDir(in)
+}
+
+// SetAttr implements fuse.RawFileSystem. Only truncate(2) changes a file's content without a handle.
+func (e *enforcer) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_FH) != fuse.FATTR_SIZE {
+		return e.fileSystem.SetAttr(cancel, in, out)
+	}
+	call := e.newCall(cancel, &in.InHeader, true).addNode(in.NodeId)
+	for _, name := range call.names {
+		call.lockedNodes = append(call.lockedNodes, name.parent)
+	}
+	return call.run(nil, func() fuse.Status { return e.fileSystem.SetAttr(cancel, in, out) })
+}
+
+// changeName runs operation, which changes name in the directory of header.
+func (e *enforcer) changeName(cancel <-chan struct{}, header *fuse.InHeader, name string, operation func() fuse.Status) fuse.Status {
+	return e.newCall(cancel, header, true).addChangedName(header.NodeId, name).run(nil, operation)
+}
+
+// Mkdir implements fuse.RawFileSystem.
+func (e *enforcer) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return e.changeName(cancel, &in.InHeader, name, func() fuse.Status { return e.fileSystem.Mkdir(cancel, in, name, out) })
+}
+
+// Mknod implements fuse.RawFileSystem.
+func (e *enforcer) Mknod(cancel <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	return e.changeName(cancel, &in.InHeader, name, func() fuse.Status { return e.fileSystem.Mknod(cancel, in, name, out) })
+}
+
+// Symlink implements fuse.RawFileSystem.
+func (e *enforcer) Symlink(cancel <-chan struct{}, header *fuse.InHeader, content, name string, out *fuse.EntryOut) fuse.Status {
+	return e.changeName(cancel, header, name, func() fuse.Status { return e.fileSystem.Symlink(cancel, header, content, name, out) })
+}
+
+// Link implements fuse.RawFileSystem.
+func (e *enforcer) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	return e.changeName(cancel, &in.InHeader, name, func() fuse.Status { return e.fileSystem.Link(cancel, in, name, out) })
+}
+
+// Unlink implements fuse.RawFileSystem.
+func (e *enforcer) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return e.changeName(cancel, header, name, func() fuse.Status { return e.fileSystem.Unlink(cancel, header, name) })
+}
+
+// Rmdir implements fuse.RawFileSystem.
+func (e *enforcer) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return e.changeName(cancel, header, name, func() fuse.Status { return e.fileSystem.Rmdir(cancel, header, name) })
+}
+
+// Rename implements fuse.RawFileSystem.
+func (e *enforcer) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	call := e.newCall(cancel, &in.InHeader, true).addChangedName(in.NodeId, oldName).addChangedName(in.Newdir, newName)
+	return call.run(nil, func() fuse.Status { return e.fileSystem.Rename(cancel, in, oldName, newName) })
+}
+
+// getEntryAccessName returns the access name of the entry that leads to target. For the root it is that of a mount
+// of the source's parent directory, or empty.
+func (fs *fileSystem) getEntryAccessName(target *node) string {
+	fs.mutex.Lock()
+	parent, name := target.parent, target.name
+	fs.mutex.Unlock()
+	if parent != nil {
+		return resource.FormatEntryAccessName(parent.inode, name)
+	}
+	var root, above unix.Statx_t
+	flags := fs.source.getStatFlags()
+	if fs.source.pathInFileSystem == "/" || unix.Statx(fs.source.descriptor, ".", flags, unix.STATX_MNT_ID, &root) != nil ||
+		unix.Statx(fs.source.descriptor, "..", flags, unix.STATX_INO|unix.STATX_MNT_ID, &above) != nil || above.Mnt_id != root.Mnt_id {
+		return ""
+	}
+	return resource.FormatEntryAccessName(above.Ino, path.Base(fs.source.pathInFileSystem))
+}

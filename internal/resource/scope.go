@@ -1,0 +1,26 @@
+package resource
+
+import (
+	"strconv"
+	"strings"
+)
+
+// Tree locks and enforced locks have resources of their own; see docs/trees.md. Their many users hold CR to read and PR
+// to write, since only those modes are granted beside a silent master. The lock itself is CW if shared, and else EX.
+
+// TreePrefix starts the name of each directory's intention locks. No cleaned path starts so.
+const TreePrefix = "//tree/"
+
+// AccessPrefix starts the names that a mount holds for its users.
+const AccessPrefix = "access/"
+
+// FormatTreeName returns the name of the intention locks of the directory that has pathName in a family of path names.
+func FormatTreeName(pathName string) string { return TreePrefix + strings.Trim(pathName, "/") }
+
+// FormatInodeAccessName returns the name that a mount holds to use inode, or any entry of that directory.
+func FormatInodeAccessName(inode uint64) string { return AccessPrefix + strconv.FormatUint(inode, 10) }
+
+// FormatEntryAccessName returns the name that a mount holds to use the entry leaf of a directory, or anything below it.
+func FormatEntryAccessName(directoryInode uint64, leaf string) string {
+	return FormatInodeAccessName(directoryInode) + "/" + leaf
+}
