@@ -27,8 +27,8 @@ func (m *Master) prepareRequest(
 ) (cause waitCondition) {
 	items := acquisition.Items[:acquisition.ItemCount]
 	if readers := current.ListDelegatesOf(owner); len(readers) > 0 {
-		if kinds := listDelegableKinds(acquisition); kinds != 0 {
-			m.delegateResources(cell, current, readers[len(readers)-1], acquisition.File, kinds)
+		if modes, isDelegable := listDelegableModes(acquisition); isDelegable {
+			m.delegateResources(cell, current, readers[len(readers)-1], acquisition.File, modes)
 		}
 	}
 	for index, item := range items {
@@ -37,7 +37,7 @@ func (m *Master) prepareRequest(
 		case target == nil:
 			continue
 		case target.State == delegation.Revoked:
-		case isDelegable(acquisition, item):
+		case isDelegable(acquisition, item) && m.shareResource(target, locktable.Address{Group: cell, File: acquisition.File, Kind: item.Kind}, item.Mode):
 			answer.SharedSequences[index] = target.Sequence
 			continue
 		default:
@@ -51,22 +51,23 @@ func (m *Master) prepareRequest(
 	return cause
 }
 
-// listDelegableKinds returns a bit for the kind of each item, or zero unless all can be delegated.
-func listDelegableKinds(acquisition *peer.Acquisition) (kinds uint8) {
+// listDelegableModes returns the modes of the items, and reports whether all can be delegated.
+func listDelegableModes(acquisition *peer.Acquisition) (kindModes, bool) {
+	modes := kindModes{resource.NoMode, resource.NoMode, resource.NoMode}
 	for _, item := range acquisition.Items[:acquisition.ItemCount] {
 		if !isDelegable(acquisition, item) {
-			return 0
+			return modes, false
 		}
-		kinds |= 1 << item.Kind
+		modes[item.Kind] = item.Mode
 	}
-	return kinds
+	return modes, true
 }
 
 // findDelegateWait returns what a request for a revoked resource waits for. A demoted delegate has
 // lost its service lease, and grants nothing more under this delegation. Only its present locks matter.
 func (m *Master) findDelegateWait(current *term, target *delegation.Resource, mode resource.Mode) waitCondition {
 	isSilent := !m.mayDelegateGrant(current, target)
-	if isSilent && resource.PR.Covers(mode) {
+	if isSilent && mode.IsShared() && !target.MayConflictWith(mode) {
 		return waitCondition{}
 	}
 	return current.getWaitCondition(isSilent)
@@ -182,10 +183,10 @@ func (m *Master) handleRecalled(sender view.MemberID, message peer.Recalled) {
 	}
 }
 
-// holdsDelegation reports whether member may have unregistered locks on a resource.
-func (m *Master) holdsDelegation(current *term, member view.MemberID, file resource.File, kind resource.Kind) bool {
+// holdsDelegation reports whether member may have unregistered locks of mode on a resource.
+func (m *Master) holdsDelegation(current *term, member view.MemberID, file resource.File, kind resource.Kind, mode resource.Mode) bool {
 	target := current.Find(m.buildResourceKey(file, kind))
 	return target != nil && slices.ContainsFunc(current.ListDelegatesOf(member), func(holder *delegation.Delegate) bool {
-		return current.IsHolder(holder, target)
+		return current.IsHolder(holder, target) && target.Mode.Covers(mode) && (mode != resource.CW || holder.IsWriter)
 	})
 }

@@ -23,8 +23,8 @@ func (k ResourceKey) GetLeaf() []byte { return k[min(resourceKeyLeafOffset, len(
 type DelegationRequest struct {
 	LockAddress
 	File resource.File
-	// Kinds has a bit for each kind.
-	Kinds uint8
+	// Modes has resource.NoMode for each kind that the request has not named.
+	Modes [resource.KindCount]resource.Mode
 }
 
 // Code implements Message.
@@ -32,11 +32,13 @@ func (m DelegationRequest) Code(c *Coder) DelegationRequest {
 	c.begin(TypeDelegationRequest)
 	m.code(c)
 	codeFile(c, &m.File)
-	code8(c, &m.Kinds)
+	for kind := range m.Modes {
+		code8(c, &m.Modes[kind])
+	}
 	return m
 }
 
-// Delegation lets the holder of a delegation lock grant NL, CR and PR on further resources.
+// Delegation lets the holder of a delegation lock grant shared locks on further resources.
 type Delegation struct {
 	LockAddress
 	Resources DelegatedResources
@@ -50,22 +52,29 @@ func (m Delegation) Code(c *Coder) Delegation {
 	return m
 }
 
-// DelegatedResources is a list of resources. Each has the sequence number of its grants, the length of its key, and that key.
-type DelegatedResources []byte
-
-const delegatedKeyOffset = 8 + 1
-
-// Append returns the list with one more resource.
-func (r DelegatedResources) Append(key ResourceKey, sequence uint64) DelegatedResources {
-	return append(append(order.AppendUint64(r, sequence), uint8(len(key))), key...)
+// DelegatedRight lets a delegate grant the modes that Mode covers on one resource, each with Sequence.
+type DelegatedRight struct {
+	Sequence uint64
+	Mode     resource.Mode
 }
 
-// All returns the keys and the sequence numbers. It ignores an incomplete resource at the end.
-func (r DelegatedResources) All() iter.Seq2[ResourceKey, uint64] {
-	return func(yield func(ResourceKey, uint64) bool) {
+// DelegatedResources is a list of resources. Each has its DelegatedRight, the length of its key, and that key.
+type DelegatedResources []byte
+
+const delegatedKeyOffset = 8 + 1 + 1
+
+// Append returns the list with one more resource.
+func (r DelegatedResources) Append(key ResourceKey, right DelegatedRight) DelegatedResources {
+	return append(append(order.AppendUint64(r, right.Sequence), uint8(right.Mode), uint8(len(key))), key...)
+}
+
+// All returns the keys and the rights. It ignores an incomplete resource at the end.
+func (r DelegatedResources) All() iter.Seq2[ResourceKey, DelegatedRight] {
+	return func(yield func(ResourceKey, DelegatedRight) bool) {
 		for rest := r; len(rest) >= delegatedKeyOffset; {
 			end := delegatedKeyOffset + int(rest[delegatedKeyOffset-1])
-			if end > len(rest) || !yield(ResourceKey(rest[delegatedKeyOffset:end]), order.Uint64(rest)) {
+			right := DelegatedRight{Sequence: order.Uint64(rest), Mode: resource.Mode(rest[delegatedKeyOffset-2])}
+			if end > len(rest) || !yield(ResourceKey(rest[delegatedKeyOffset:end]), right) {
 				return
 			}
 			rest = rest[end:]
