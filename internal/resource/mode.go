@@ -63,9 +63,6 @@ func (m Mode) Join(other Mode) Mode {
 	}
 }
 
-// IsShared reports whether m is NL, CR, CW or PR, each of which is compatible with itself.
-func (m Mode) IsShared() bool { return m <= PR }
-
 // CanWriteValue reports whether a holder of m may set the value block.
 func (m Mode) CanWriteValue() bool { return m == PW || m == EX }
 

@@ -15,7 +15,7 @@ const (
 	// MinTermBytes is the heap memory of a term with one delegate.
 	MinTermBytes = termBytes + delegateBytes
 	// These are the heap memory of the records, without keys and holder sets.
-	termBytes, delegateBytes, resourceBytes = 640, 160, 96
+	termBytes, delegateBytes, resourceBytes = 640, 160, 88
 
 	// A resource is popular once popularReaderCount delegates have asked for it. Only such a one is read ahead.
 	popularReaderCount = 4
@@ -47,8 +47,6 @@ type Delegate struct {
 	RefusalCount uint32
 	// IsWorker makes the term count the delegate's unregistered locks, for which a server reserves its own memory.
 	IsWorker bool
-	// IsWriter is set if the delegation lock has the mode CW. No other delegate gets a resource in CW.
-	IsWriter bool
 	// IsEnding is set once the delegate is to return everything.
 	IsEnding bool
 
@@ -63,17 +61,11 @@ type Resource struct {
 	// Sequence is the number of each grant under the delegation.
 	Sequence uint64
 	State    State
-	// Mode covers every lock that has Sequence. It is CR, CW or PR, or PW if it may be either of the last two.
-	Mode resource.Mode
-	// wasWidened is set if some holders may have the resource only in CR.
-	wasWidened bool
 
 	// The key is in Term.keys.
 	keyLength                       uint8
 	keyOffset                       int32
 	index, holderCount, readerCount int32
-	// writerCount counts the holders with IsWriter.
-	writerCount int32
 	// blocker is the last holder that MayGrant has found in service. It has found none at checkedVersion minus 1.
 	blocker        int32
 	checkedVersion uint32
@@ -141,7 +133,7 @@ func (t *Term) FindDelegate(member view.MemberID, lockID uint32) *Delegate {
 }
 
 // AddDelegate adds a delegate without a resource.
-func (t *Term) AddDelegate(member view.MemberID, lockID uint32, lockMode resource.Mode, isWorker bool) *Delegate {
+func (t *Term) AddDelegate(member view.MemberID, lockID uint32, isWorker bool) *Delegate {
 	if t.byMember == nil {
 		t.byMember, t.indexes = make(map[view.MemberID][]*Delegate), make(map[resourceID]int32)
 	}
@@ -149,7 +141,7 @@ func (t *Term) AddDelegate(member view.MemberID, lockID uint32, lockMode resourc
 		t.freeIndexes, t.delegates = append(t.freeIndexes, len(t.delegates)), append(t.delegates, nil)
 	}
 	last := len(t.freeIndexes) - 1
-	added := &Delegate{Member: member, LockID: lockID, IsWorker: isWorker, IsWriter: lockMode == resource.CW, index: t.freeIndexes[last]}
+	added := &Delegate{Member: member, LockID: lockID, IsWorker: isWorker, index: t.freeIndexes[last]}
 	t.delegates[added.index], t.freeIndexes = added, t.freeIndexes[:last]
 	t.byMember[member] = append(t.byMember[member], added)
 	t.holders.addColumn(added.index)
@@ -164,10 +156,10 @@ func (t *Term) countLocks(holder *Delegate, change int) {
 }
 
 // ImportDelegate adds a delegate of an earlier master, which may hold any resource, to a term without other delegates.
-func (t *Term) ImportDelegate(member view.MemberID, lockID uint32, lockMode resource.Mode) {
-	added := t.AddDelegate(member, lockID, lockMode, false)
+func (t *Term) ImportDelegate(member view.MemberID, lockID uint32) {
+	added := t.AddDelegate(member, lockID, false)
 	if !t.isImported {
-		t.Recall(t.Open(nil, peer.DelegatedRight{Mode: resource.PW}), Revoked)
+		t.Recall(t.Open(nil, 0), Revoked)
 	}
 	t.IsEnding, t.isImported, added.IsEnding = true, true, true
 	t.addHolder(added, &t.resources[0])
@@ -243,7 +235,7 @@ func (t *Term) EachLeaf(visit func(leaf []byte)) {
 }
 
 // Open adds a resource that Find lacks. AddReader must follow.
-func (t *Term) Open(key peer.ResourceKey, right peer.DelegatedRight) *Resource {
+func (t *Term) Open(key peer.ResourceKey, sequence uint64) *Resource {
 	id, index := computeID(key), int32(len(t.resources))
 	if len(key.GetLeaf()) > 0 && !t.hasKind(id, Open) {
 		t.namedFileCount++
@@ -251,7 +243,7 @@ func (t *Term) Open(key peer.ResourceKey, right peer.DelegatedRight) *Resource {
 	if len(t.keys) > 2*t.keyBytes {
 		t.compactKeys()
 	}
-	added := Resource{Sequence: right.Sequence, Mode: right.Mode, index: index, keyOffset: int32(len(t.keys)), keyLength: uint8(len(key))}
+	added := Resource{Sequence: sequence, index: index, keyOffset: int32(len(t.keys)), keyLength: uint8(len(key))}
 	t.resources, t.indexes[id] = append(t.resources, added), index
 	t.keys, t.keyBytes = append(t.keys, key...), t.keyBytes+len(key)
 	t.holders.addRow()
@@ -296,9 +288,7 @@ func (t *Term) AddReader(reader *Delegate, target *Resource) {
 
 func (t *Term) addHolder(holder *Delegate, target *Resource) {
 	t.holders.toggle(int(target.index), holder.index)
-	if target.holderCount++; holder.IsWriter {
-		target.writerCount++
-	}
+	target.holderCount++
 	holder.heldCount++
 	holder.mayReadAhead = true
 	t.countLocks(holder, 1)
@@ -306,13 +296,10 @@ func (t *Term) addHolder(holder *Delegate, target *Resource) {
 
 func (t *Term) removeHolder(holder *Delegate, target *Resource) (mayEndWait bool) {
 	t.holders.toggle(int(target.index), holder.index)
-	if target.holderCount--; holder.IsWriter {
-		target.writerCount--
-	}
+	target.holderCount--
 	holder.heldCount--
 	t.countLocks(holder, -1)
-	mayEndWait = target.State == Revoked &&
-		(target.holderCount == 0 || int(target.blocker) == holder.index || holder.IsWriter && target.writerCount == 0)
+	mayEndWait = target.State == Revoked && (target.holderCount == 0 || int(target.blocker) == holder.index)
 	if target.holderCount == 0 {
 		t.deleteResource(target)
 	}
@@ -331,7 +318,7 @@ func (t *Term) ReadAhead(reader *Delegate, missedIndex int, accept func(*Resourc
 	for skippedCount := 0; visitCount < len(t.resources) && skippedCount < maxSkippedCount && reader.heldCount < limit; {
 		visitCount++
 		next := &t.resources[(missedIndex+visitCount)%len(t.resources)]
-		if next.State != Open || next.readerCount < popularReaderCount || next.Mode == resource.CW || t.IsHolder(reader, next) {
+		if next.State != Open || next.readerCount < popularReaderCount || t.IsHolder(reader, next) {
 			skippedCount++
 			continue
 		}
@@ -389,27 +376,6 @@ func (t *Term) MayGrant(target *Resource, version uint32, isDemoted func(view.Me
 	}
 	target.checkedVersion = version + 1
 	return false
-}
-
-// Widen raises the mode of a resource from CR to CW or PR. The locks that its holders have granted are compatible with either.
-func (r *Resource) Widen(mode resource.Mode) { r.Mode, r.wasWidened = mode, true }
-
-// GetRight returns what holder may grant.
-func (r *Resource) GetRight(holder *Delegate) peer.DelegatedRight {
-	if r.Mode == resource.CW && !holder.IsWriter {
-		return peer.DelegatedRight{Sequence: r.Sequence, Mode: resource.CR}
-	}
-	return peer.DelegatedRight{Sequence: r.Sequence, Mode: r.Mode}
-}
-
-// MayLackRight reports whether a holder that asks for mode may have got the resource before it was widened to that mode.
-func (r *Resource) MayLackRight(holder *Delegate, mode resource.Mode) bool {
-	return r.wasWidened && mode > resource.CR && r.GetRight(holder).Mode == mode
-}
-
-// MayConflictWith reports whether mode may conflict with a lock that a holder has granted.
-func (r *Resource) MayConflictWith(mode resource.Mode) bool {
-	return r.Mode.ConflictsWith(mode) && (mode != resource.PR || r.writerCount > 0)
 }
 
 // GetIndex returns the resource's position in its term. It changes only when the term loses a resource.

@@ -19,7 +19,7 @@ func buildKey(index int, kind resource.Kind) peer.ResourceKey {
 
 func addDelegates(term *Term, count int) []*Delegate {
 	for index := range count {
-		term.AddDelegate(view.MemberID(index+1), 1, resource.NL, true)
+		term.AddDelegate(view.MemberID(index+1), 1, true)
 	}
 	return slices.Collect(term.ListDelegates())
 }
@@ -27,7 +27,7 @@ func addDelegates(term *Term, count int) []*Delegate {
 func readResource(term *Term, reader *Delegate, index int, kind resource.Kind) *Resource {
 	target := term.Find(buildKey(index, kind))
 	if target == nil {
-		target = term.Open(buildKey(index, kind), peer.DelegatedRight{Sequence: 1, Mode: resource.PR})
+		target = term.Open(buildKey(index, kind), 1)
 	}
 	term.AddReader(reader, target)
 	return target
@@ -109,13 +109,13 @@ func TestTermMatchesAMapOfHolders(t *testing.T) {
 	delegates := addDelegates(&term, 1)
 	for step := range 20_000 {
 		if step%100 == 0 {
-			delegates = append(delegates, term.AddDelegate(view.MemberID(len(delegates)+1), 1, resource.NL, false))
+			delegates = append(delegates, term.AddDelegate(view.MemberID(len(delegates)+1), 1, false))
 		}
 		leaf := strings.Repeat("x", 1+random.IntN(40)) // on both sides of the length that is hashed
 		key := peer.AppendResourceKey(nil, resource.File{Leaf: []byte(leaf)}, resource.Kind(random.IntN(resource.KindCount)))
 		target, holders := term.Find(key), expected[string(key)]
 		if target == nil {
-			target = term.Open(key, peer.DelegatedRight{Sequence: 1, Mode: resource.PR})
+			target = term.Open(key, 1)
 		}
 		if !slices.Equal(slices.Collect(term.ListHolders(target)), holders) || !bytes.Equal(term.GetKey(target), key) {
 			t.Fatalf("step %d: %q has the key %q and %d holders, expected %d", step, key, term.GetKey(target), target.CountHolders(), len(holders))

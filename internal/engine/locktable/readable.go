@@ -6,22 +6,16 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// isShareable reports whether a resource has no waiter and no holder that conflicts with mode. It must also have
-// no value block, which the master would drop with the last lock that it knows of, and no holder that can store one.
-func (t *Table) isShareable(file *fileRecord, kind resource.Kind, mode resource.Mode) bool {
-	strongest := t.findStrongestMode(file, kind, 0)
-	return !file.has(hasQueue|hasValue, kind) && !strongest.CanWriteValue() && !strongest.ConflictsWith(mode)
+// isReadable reports whether a resource has no waiter and no holder that conflicts with PR. It must
+// also have no value block, which the master would drop with the last lock that it knows of.
+func (t *Table) isReadable(file *fileRecord, kind resource.Kind) bool {
+	return !file.has(hasQueue|hasValue, kind) && !t.findStrongestMode(file, kind, 0).ConflictsWith(resource.PR)
 }
 
-// IsShareable reports whether a resource can be delegated in a shared mode.
-func (t *Table) IsShareable(address Address, mode resource.Mode) bool {
-	cell := t.findFile(address.Group, address.File)
-	return cell == 0 || t.isShareable(t.getFile(cell), address.Kind, mode)
-}
-
-// IsReadable reports whether a resource has no value block, no waiter and no holder that conflicts with PR.
+// IsReadable reports whether a resource can be delegated.
 func (t *Table) IsReadable(address Address) bool {
-	return t.IsShareable(address, resource.PR)
+	cell := t.findFile(address.Group, address.File)
+	return cell == 0 || t.isReadable(t.getFile(cell), address.Kind)
 }
 
 // FindReadableSlots returns the slots of a group in which every resource is readable.
@@ -30,7 +24,7 @@ func (t *Table) FindReadableSlots(group arena.Cell, indexLimit int) peer.Slots {
 	for cell := t.takeNextFile(&cursor); cell != 0; cell = t.takeNextFile(&cursor) {
 		file := t.getFile(cell)
 		for kind := range resource.Kind(resource.KindCount) {
-			if file.getIndex() < resource.MaxFileCount && !t.isShareable(file, kind, resource.PR) {
+			if file.getIndex() < resource.MaxFileCount && !t.isReadable(file, kind) {
 				slots.Remove(file.getIndex(), kind)
 			}
 		}

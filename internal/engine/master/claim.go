@@ -195,7 +195,6 @@ func (m *Master) narrowClaim(cell arena.Cell, groupCopy *Copy) {
 	current := m.claims.byCopy[cell]
 	switch {
 	case !m.HasServiceLease(m.View.Epoch) || !m.IsStable(cell) || m.Memory.IsUnderPressure(),
-		m.isOwnDelegate(cell),          // its clients may hold CW on any file
 		m.FindPredecessor(m.Self) != 0: // a replay cannot wait for a claim
 		return
 	case current == nil:

@@ -11,16 +11,13 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// A master lets the nodes that read a resource grant shared locks on it themselves, to requests that allow it. A node is
+// A master lets the nodes that read a resource grant NL, CR and PR on it themselves, to requests that allow it. A node is
 // a delegate for as long as it holds the group's delegation lock, so delegations move and end with the other locks.
 // It gets each resource with the answer to its first request for it, and popular ones ahead of that.
 //
 // A delegated resource has one sequence number, above that of every earlier grant, which all of its grants carry. A
-// request that conflicts with its mode or needs its own number first recalls the resource from its holders, which register
+// request that conflicts with PR or needs its own number first recalls the resource from its holders, which register
 // their locks on it. The lock table then has all locks, and decides as for any other resource. See recall.go.
-//
-// A resource is delegated in CR, CW or PR. The first request for CW or PR widens one in CR without a recall. Only a delegate
-// whose delegation lock has the mode CW grants CW, so a later master knows which of its silent delegates may block a reader.
 
 const (
 	// A request that cannot be delegated keeps the group from being offered for about twice maxWriteScore that can.
@@ -37,9 +34,6 @@ var (
 	// newDelegateCells is the most that a delegation lock adds to the terms.
 	newDelegateCells = store.CountHeapCells(delegation.MinTermBytes) + delegation.SpareLockCount
 )
-
-// kindModes has the mode of each kind of a file, or resource.NoMode.
-type kindModes = [resource.KindCount]resource.Mode
 
 type term struct {
 	delegation.Term
@@ -88,7 +82,7 @@ func (m *Master) buildResourceKey(file resource.File, kind resource.Kind) peer.R
 }
 
 func isDelegable(acquisition *peer.Acquisition, item peer.Item) bool {
-	return acquisition.AllowsDelegation && item.Mode.IsShared()
+	return acquisition.AllowsDelegation && resource.PR.Covers(item.Mode)
 }
 
 // recordUse counts a request for the policy, and reports whether its answer should offer a delegation.
@@ -148,21 +142,15 @@ func (m *Master) reserveTermCells(current *term, heapCells, lockCells int) {
 // addDelegate precedes the answer that grants a delegation lock, which may repeat an earlier one.
 func (m *Master) addDelegate(cell arena.Cell, groupCopy *Copy, lock *locktable.Lock) {
 	if current := m.findOrCreateTerm(cell, groupCopy); current.FindDelegate(lock.Owner, lock.ID) == nil {
-		current.AddDelegate(lock.Owner, lock.ID, lock.Mode, m.Network.IsWorker(lock.Owner))
+		current.AddDelegate(lock.Owner, lock.ID, m.Network.IsWorker(lock.Owner))
 		m.chargeTerm(current)
 	}
-}
-
-// isOwnDelegate reports whether the node has yet to register what it has granted as an earlier master's delegate.
-func (m *Master) isOwnDelegate(cell arena.Cell) bool {
-	current := m.delegations.terms[cell]
-	return current != nil && len(current.ListDelegatesOf(m.Self)) > 0
 }
 
 // importDelegate adds a delegate of an earlier master. It returns its delegation when it learns of the new generation.
 func (m *Master) importDelegate(cell arena.Cell, groupCopy *Copy, entry *peer.Entry) {
 	current := m.findOrCreateTerm(cell, groupCopy)
-	current.ImportDelegate(entry.Owner, entry.LockID, entry.Mode)
+	current.ImportDelegate(entry.Owner, entry.LockID)
 	m.chargeTerm(current)
 }
 
@@ -194,12 +182,12 @@ func (m *Master) handleDelegationRequest(sender view.MemberID, message peer.Dele
 		return
 	}
 	previousLength := m.Cells.Len()
-	m.delegateResources(cell, current, current.FindDelegate(sender, message.LockID), message.File, message.Modes)
+	m.delegateResources(cell, current, current.FindDelegate(sender, message.LockID), message.File, message.Kinds)
 	m.chargeCopy(cell, groupCopy, previousLength)
 }
 
-// delegateResources gives reader, which may be nil, those kinds of a file that can be shared in the given modes.
-func (m *Master) delegateResources(cell arena.Cell, current *term, reader *delegation.Delegate, file resource.File, modes kindModes) {
+// delegateResources gives reader, which may be nil, those kinds of a file that are readable. kinds has a bit for each.
+func (m *Master) delegateResources(cell arena.Cell, current *term, reader *delegation.Delegate, file resource.File, kinds uint8) {
 	groupCopy, state := m.GetCopy(cell), &m.delegations
 	if reader == nil || reader.IsEnding || m.Network.IsDemoted(reader.Member) || !m.Network.HasCredit(reader.Member, network.Reply) ||
 		!m.canDelegate(cell, groupCopy) {
@@ -207,26 +195,21 @@ func (m *Master) delegateResources(cell arena.Cell, current *term, reader *deleg
 	}
 	missedIndex := -1
 	state.resources = state.resources[:0]
-	for kind, mode := range modes {
-		if !mode.IsShared() || mode == resource.CW && !reader.IsWriter {
+	for kind := range resource.Kind(resource.KindCount) {
+		if kinds>>kind&1 == 0 {
 			continue
 		}
-		address := locktable.Address{Group: cell, File: file, Kind: resource.Kind(kind)}
-		key, mode := m.buildResourceKey(file, address.Kind), max(mode, resource.CR)
-		target := current.Find(key)
-		// The file's other kinds must not be in a recall, or a request for several would never find all of them returned.
-		if target == nil && !m.isWrittenOften(groupCopy) && m.Table.IsShareable(address, mode) && !current.IsFileRecalled(key) {
-			target = current.Open(key, peer.DelegatedRight{Sequence: m.AdvanceClock(1), Mode: mode})
+		target := current.Find(m.buildResourceKey(file, kind))
+		if target == nil && m.canOpen(current, locktable.Address{Group: cell, File: file, Kind: kind}) {
+			target = current.Open(m.buildResourceKey(file, kind), m.AdvanceClock(1))
 		}
-		if target == nil || target.State != delegation.Open || !m.shareResource(target, address, mode) {
+		if target == nil || target.State != delegation.Open {
 			continue
 		}
 		if missedIndex = target.GetIndex(); !current.IsHolder(reader, target) {
 			current.AddReader(reader, target)
-		} else if !target.MayLackRight(reader, mode) {
-			continue
+			state.resources = state.resources.Append(m.buildResourceKey(file, kind), target.Sequence)
 		}
-		state.resources = state.resources.Append(key, target.GetRight(reader))
 	}
 	class, readBytes := network.Reply, len(state.resources)
 	if missedIndex >= 0 && m.Network.HasCredit(reader.Member, network.Bulk) {
@@ -243,12 +226,10 @@ func (m *Master) delegateResources(cell arena.Cell, current *term, reader *deleg
 	network.SendAs(m.Network, reader.Member, class, network.Immediate, peer.Delegation{LockAddress: address, Resources: state.resources})
 }
 
-// shareResource reports whether a grant of a shared mode may have the sequence number of target, which it widens if necessary.
-func (m *Master) shareResource(target *delegation.Resource, address locktable.Address, mode resource.Mode) bool {
-	if target.Mode == resource.CR && mode > resource.CR && m.Table.IsShareable(address, mode) {
-		target.Widen(mode)
-	}
-	return target.Mode.Covers(mode)
+// canOpen waits for the recall of the file's other kinds, or a request for several would never find all of them returned.
+func (m *Master) canOpen(current *term, address locktable.Address) bool {
+	return !m.isWrittenOften(m.GetCopy(address.Group)) && m.Table.IsReadable(address) &&
+		!current.IsFileRecalled(m.buildResourceKey(address.File, address.Kind))
 }
 
 func (m *Master) readAhead(current *term, reader *delegation.Delegate, missedIndex int) {
@@ -257,7 +238,7 @@ func (m *Master) readAhead(current *term, reader *delegation.Delegate, missedInd
 		if len(state.resources) >= limitBytes {
 			return false
 		}
-		state.resources = state.resources.Append(current.GetKey(next), next.GetRight(reader))
+		state.resources = state.resources.Append(current.GetKey(next), next.Sequence)
 		return true
 	}))
 }

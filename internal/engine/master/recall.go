@@ -27,8 +27,8 @@ func (m *Master) prepareRequest(
 ) (cause waitCondition) {
 	items := acquisition.Items[:acquisition.ItemCount]
 	if readers := current.ListDelegatesOf(owner); len(readers) > 0 {
-		if modes, isDelegable := listDelegableModes(acquisition); isDelegable {
-			m.delegateResources(cell, current, readers[len(readers)-1], acquisition.File, modes)
+		if kinds := listDelegableKinds(acquisition); kinds != 0 {
+			m.delegateResources(cell, current, readers[len(readers)-1], acquisition.File, kinds)
 		}
 	}
 	for index, item := range items {
@@ -37,7 +37,7 @@ func (m *Master) prepareRequest(
 		case target == nil:
 			continue
 		case target.State == delegation.Revoked:
-		case isDelegable(acquisition, item) && m.shareResource(target, locktable.Address{Group: cell, File: acquisition.File, Kind: item.Kind}, item.Mode):
+		case isDelegable(acquisition, item):
 			answer.SharedSequences[index] = target.Sequence
 			continue
 		default:
@@ -51,23 +51,22 @@ func (m *Master) prepareRequest(
 	return cause
 }
 
-// listDelegableModes returns the modes of the items, and reports whether all can be delegated.
-func listDelegableModes(acquisition *peer.Acquisition) (kindModes, bool) {
-	modes := kindModes{resource.NoMode, resource.NoMode, resource.NoMode}
+// listDelegableKinds returns a bit for the kind of each item, or zero unless all can be delegated.
+func listDelegableKinds(acquisition *peer.Acquisition) (kinds uint8) {
 	for _, item := range acquisition.Items[:acquisition.ItemCount] {
 		if !isDelegable(acquisition, item) {
-			return modes, false
+			return 0
 		}
-		modes[item.Kind] = item.Mode
+		kinds |= 1 << item.Kind
 	}
-	return modes, true
+	return kinds
 }
 
 // findDelegateWait returns what a request for a revoked resource waits for. A demoted delegate has
 // lost its service lease, and grants nothing more under this delegation. Only its present locks matter.
 func (m *Master) findDelegateWait(current *term, target *delegation.Resource, mode resource.Mode) waitCondition {
 	isSilent := !m.mayDelegateGrant(current, target)
-	if isSilent && mode.IsShared() && !target.MayConflictWith(mode) {
+	if isSilent && resource.PR.Covers(mode) {
 		return waitCondition{}
 	}
 	return current.getWaitCondition(isSilent)
@@ -183,10 +182,10 @@ func (m *Master) handleRecalled(sender view.MemberID, message peer.Recalled) {
 	}
 }
 
-// holdsDelegation reports whether member may have unregistered locks of mode on a resource.
-func (m *Master) holdsDelegation(current *term, member view.MemberID, file resource.File, kind resource.Kind, mode resource.Mode) bool {
+// holdsDelegation reports whether member may have unregistered locks on a resource.
+func (m *Master) holdsDelegation(current *term, member view.MemberID, file resource.File, kind resource.Kind) bool {
 	target := current.Find(m.buildResourceKey(file, kind))
 	return target != nil && slices.ContainsFunc(current.ListDelegatesOf(member), func(holder *delegation.Delegate) bool {
-		return current.IsHolder(holder, target) && target.Mode.Covers(mode) && (mode != resource.CW || holder.IsWriter)
+		return current.IsHolder(holder, target)
 	})
 }

@@ -252,15 +252,12 @@ func (m *Master) restoreWaiter(current *adoption, lockCell arena.Cell, request *
 
 // mayBeUnregistered reports whether the predecessor may have granted a lock under a delegation or a carrier.
 func (m *Master) mayBeUnregistered(current *adoption, request *locktable.Request) bool {
-	if request.Range != nil || !request.Mode.IsShared() {
+	if request.Range != nil || !resource.PR.Covers(request.Mode) {
 		return false
 	}
 	if delegated := m.delegations.terms[current.cell]; delegated != nil && current.Ticket == 0 &&
-		m.holdsDelegation(delegated, current.predecessor, request.File, request.Kind, request.Mode) {
+		m.holdsDelegation(delegated, current.predecessor, request.File, request.Kind) {
 		return true
-	}
-	if request.Mode == resource.CW { // which no carrier has
-		return false
 	}
 	lockCell := m.Table.GetFirstLock(request.Address)
 	for count := 0; lockCell != 0 && m.Table.GetLock(lockCell).Mode.Covers(request.Mode); count++ {

@@ -16,7 +16,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// A node that holds a group's delegation lock grants shared locks on the delegated resources by itself; see
+// A node that holds a group's delegation lock grants NL, CR and PR on the delegated resources by itself; see
 // master/delegation.go. Such a lock has lockDelegated until the master knows of it. It is registered when its resource
 // is recalled, before it is converted, and when the group gets another master. The node returns a resource right behind
 // those registrations, and the whole delegation once the master has confirmed them.
@@ -50,7 +50,6 @@ type heldDelegation struct {
 	reservedCells, fileLimit, fileCells int32
 	refusalCount                        uint32
 	periodStartedAt                     placement.ShortTick // for Cache.EndPeriod
-	isWriter                            bool                // the lock has the mode CW
 	isEnding                            bool                // the node returns everything
 	isAtLimit                           bool                // the running pass registers every lock
 	isDue                               bool                // the group is in Requester.dueDelegations
@@ -77,47 +76,29 @@ func (r *Requester) prepareDelegationRequest(chain *requestChain) *peer.Delegati
 	if r.getRequestSession(chain).getRequestClass() != network.Urgent && !chain.location.has(hasSentUpdates) {
 		return nil
 	}
-	if held := r.delegations[chain.binding.group]; held != nil && (held.isWriter || !chain.asksForMode(resource.CW)) {
-		return nil
-	}
-	if !r.canCache() || r.IsDraining || !r.HasServiceLease(r.GetOwnVersion()) {
+	if r.delegations[chain.binding.group] != nil || !r.canCache() || r.IsDraining || !r.HasServiceLease(r.GetOwnVersion()) {
 		return nil
 	}
 	message := &peer.DelegationRequest{File: r.getFile(chain.group, r.getLock(chain.detail.locks[0]))}
 	message.File.Leaf = slices.Clone(message.File.Leaf)
-	message.Modes = [...]resource.Mode{resource.NoMode, resource.NoMode, resource.NoMode}
-	for index, lockCell := range chain.detail.getLocks() {
-		message.Modes[r.getLock(lockCell).getKind()] = chain.request.modes[index]
+	for _, lockCell := range chain.detail.getLocks() {
+		message.Kinds |= 1 << r.getLock(lockCell).getKind()
 	}
 	return message
-}
-
-func (c *requestChain) asksForMode(mode resource.Mode) bool {
-	return slices.Contains(c.request.modes[:len(c.detail.getLocks())], mode)
 }
 
 func (r *Requester) canCache() bool {
 	return !r.Memory.IsUnderPressure() && store.ToBytes(r.cacheCells) < r.CapBytes/capPerCacheBytes
 }
 
-// requestDelegation asks for the delegation lock, and then sends message. A node whose lock lacks
-// the mode CW returns it instead, and takes up a later offer.
+// requestDelegation asks for the delegation lock, and then sends message.
 func (r *Requester) requestDelegation(groupCell arena.Cell, message *peer.DelegationRequest) {
-	if r.delegations[groupCell] != nil {
-		r.endDelegation(groupCell)
-		r.flushGroup(groupCell)
-		return
-	}
 	request, group := newInternalRequest(r.AllocateToken(), resource.DelegationFileIndex), r.Groups.Get(groupCell)
-	isWriter := slices.Contains(message.Modes[:], resource.CW)
-	if isWriter {
-		request.modes[0] = resource.CW
-	}
 	r.reserveHeapCells(delegationCells)
 	fileLimit := cmp.Or(r.GetIndexLimit(group), peer.MaxSealLength/resource.FilterBytesPerLeaf)
 	held := &heldDelegation{
 		lock: r.startRequest(groupCell, &request), epoch: r.GetOwnVersion(), fileLimit: int32(fileLimit),
-		periodStartedAt: placement.ToShortTick(r.Now), isWriter: isWriter,
+		periodStartedAt: placement.ToShortTick(r.Now),
 	}
 	r.delegations[groupCell] = held
 	if location := r.getLocation(groupCell); r.isFollowing(location) && r.Network.HasCredit(location.master, network.Urgent) {
@@ -142,8 +123,8 @@ func (r *Requester) handleDelegation(_ view.MemberID, message peer.Delegation) {
 	if held == nil || held.isEnding || !r.canCache() {
 		return
 	}
-	for key, right := range message.Resources.All() {
-		held.resources.Add(key, right)
+	for key, sequence := range message.Resources.All() {
+		held.resources.Add(key, sequence)
 		r.Cells.AddWork(1)
 	}
 	r.chargeCache(held)
@@ -184,7 +165,7 @@ func (r *Requester) grantAsDelegate(groupCell arena.Cell, request *lockRequest) 
 		if mode == resource.NoMode {
 			continue
 		}
-		if sequences[kind] = held.resources.GetSequence(r.buildResourceKey(request.file, resource.Kind(kind)), mode); sequences[kind] == 0 {
+		if sequences[kind] = held.resources.GetSequence(r.buildResourceKey(request.file, resource.Kind(kind))); sequences[kind] == 0 || !resource.PR.Covers(mode) {
 			return false
 		}
 	}
@@ -271,7 +252,7 @@ func (r *Requester) needsRegistration(groupCell arena.Cell, lock *lockRecord) bo
 		return false
 	}
 	held := r.delegations[groupCell]
-	return held != nil && (held.isAtLimit || held.resources.GetSequence(r.buildResourceKey(r.getFile(r.Groups.Get(groupCell), lock), lock.getKind()), lock.getMode()) == 0)
+	return held != nil && (held.isAtLimit || held.resources.GetSequence(r.buildResourceKey(r.getFile(r.Groups.Get(groupCell), lock), lock.getKind())) == 0)
 }
 
 // startRegistration makes the next update of a delegated lock register it.

@@ -6,7 +6,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// A seal and a delegation are each tied to a lock of internalSession on one of the group's internal resources.
+// A seal and a delegation are each tied to an NL lock of internalSession on one of the group's internal resources.
 // They therefore migrate, are rebuilt and end with their node as any lock does.
 
 func newInternalRequest(id uint32, fileIndex uint16) lockRequest {

@@ -10,7 +10,7 @@
 //
 //   - Exclusion: While a client held a valid lock, another received a conflicting grant with a higher sequence number
 //   - Sequence: A number is not above that of a grant received before the request, or of an earlier conflicting
-//     grant; or it occurs twice. A new NL, CR, CW or PR lock with AllowDelegation() may repeat the highest number, unless
+//     grant; or it occurs twice. A new NL, CR or PR lock with AllowDelegation() may repeat the highest number, unless
 //     a conflicting grant had it
 //   - Retention: A client lost its locks although its node was neither stopped nor fenced; or, where a fence kills
 //     clients, a suspended client's lock was regranted while it ran

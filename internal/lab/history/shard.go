@@ -254,7 +254,7 @@ func (s *shard) applyRequest(session *sessionState, current *step) {
 		session.held[current.Lock] = s.checkHeld(session, current, lock, lock.getMode())
 	}
 	request := pendingRequest{resource: current.Resource, requestTime: current.Time, mode: current.Mode}
-	request.mayShareSequence = current.AllowsDelegation && !isHeld && current.Mode.IsShared()
+	request.mayShareSequence = current.AllowsDelegation && !isHeld && resource.PR.Covers(current.Mode)
 	for _, published := range s.getResource(current.Resource).sequences {
 		request.floor = max(request.floor, published)
 	}

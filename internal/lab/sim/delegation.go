@@ -13,16 +13,6 @@ import (
 func RunWithDelegation(seed uint64, trace io.Writer) (Result, error) {
 	return simulate(seed, trace, func(s *simulation) {
 		s.readerPeriod = drawElement(s.random, 1, 2, 6)
-		s.readerModes = []resource.Mode{resource.PR, resource.PR, resource.CR, resource.NL}
-		s.runWithWorkers(seed, s.random.IntN(7))
-	})
-}
-
-// RunWithIntentionModes is RunWithDelegation with readers that take CR and CW, and seldom PR.
-func RunWithIntentionModes(seed uint64, trace io.Writer) (Result, error) {
-	return simulate(seed, trace, func(s *simulation) {
-		s.readerPeriod = drawElement(s.random, 1, 2, 6)
-		s.readerModes = append(slices.Repeat([]resource.Mode{resource.CR, resource.CW, resource.CW}, drawElement(s.random, 1, 8)), resource.PR)
 		s.runWithWorkers(seed, s.random.IntN(7))
 	})
 }
@@ -49,10 +39,10 @@ func (s *simulation) takeReaderStep() {
 	case reader.missesEvents:
 	case len(reader.locks) > s.random.IntN(3) && s.random.IntN(2) == 0:
 		reader.unlockWhere(func(lock *heldLock) bool {
-			return lock.conversion == nil && !lock.isFiller && lock.mode.IsShared()
+			return lock.conversion == nil && !lock.isFiller && resource.PR.Covers(lock.mode)
 		})
 	case len(reader.requests) < 2 && !slices.ContainsFunc(reader.locks, func(lock *heldLock) bool { return lock.isBlocking }):
-		modes := selectWrite(drawElement(s.random, s.readerModes...))
+		modes := selectWrite(drawElement(s.random, resource.PR, resource.PR, resource.CR, resource.NL))
 		modes[resource.Open] = drawElement(s.random, resource.NoMode, resource.NoMode, resource.CR)
 		reader.lock(s.drawName(), modes, s.drawFlags(wire.FlagTry, wire.FlagNotify)|wire.FlagAllowDelegation, 0)
 	}

@@ -278,7 +278,7 @@ func (m *model) checkGrant(granted *request, lock *heldLock, mode resource.Mode,
 		}
 	}
 	floor := granted.sequenceFloors[kind]
-	if granted.flags&wire.FlagAllowDelegation != 0 && mode.IsShared() && floor > 0 {
+	if granted.flags&wire.FlagAllowDelegation != 0 && resource.PR.Covers(mode) && floor > 0 {
 		floor-- // the number may stay the same, unless a conflicting grant had it
 	}
 	for earlierMode, sequence := range state.maxSequences {

@@ -168,17 +168,12 @@ var workerMutations = []mutation{
 	{"worker's delegation ends with its demotion", "node/succession.go", "return n.View.Workers.Version()", "return 1 << 31"},
 }
 
-// delegationMutations are caught by a script or by the seeds with delegation.
+// delegationMutations are caught by a script or by TestSeedsWithDelegation.
 var delegationMutations = []mutation{
 	{"seal waits for an earlier master's delegates", "master/seal.go", "case current != nil && current.FindImported() != nil:", "case false:"},
 	{"seal keeps the delegated files", "master/seal.go", "current.EachLeaf(filter.Add)", ""},
 	{"writer waits for the recall", "master/recall.go", "if !cause.isPresent {", "if false {"},
-	{"only readable resources are delegated", "master/delegation.go", " && m.Table.IsShareable(address, mode) && ", " && "},
-	{"only shareable resources are widened", "master/delegation.go", " && m.Table.IsShareable(address, mode) {", " {"},
-	{"delegate grants only covered modes", "delegation/cache.go", "right.Mode.Covers(mode)", "right.Mode.IsShared()"},
-	{"master shares the number only with covered modes", "master/delegation.go", "return target.Mode.Covers(mode)", "return true"},
-	{"reader waits for a silent delegate of CW", "delegation/term.go", "(mode != resource.PR || r.writerCount > 0)", "mode != resource.PR"},
-	{"CW waits for a silent delegate of PR", "master/recall.go", " && !target.MayConflictWith(mode)", ""},
+	{"only readable resources are delegated", "master/delegation.go", " && m.Table.IsReadable(address)", ""},
 	{"recalled resource is not read ahead", "delegation/term.go", "next.State != Open || ", ""},
 	{"recalled resource is not delegated", "master/delegation.go", " || target.State != delegation.Open", ""},
 	{"delegate obeys a recall", "requester/delegation.go", "held.resources.Remove(message.Key)", ""},
@@ -222,7 +217,7 @@ func TestMutations(t *testing.T) {
 			case slices.Contains(valueMutations, tested):
 				candidates = []string{"TestScripts", "TestSeedsWithValues"}
 			case slices.Contains(delegationMutations, tested):
-				candidates = []string{"TestScripts", "TestSeedsWithDelegation", "TestSeedsWithIntentionModes"}
+				candidates = []string{"TestScripts", "TestSeedsWithDelegation"}
 			case slices.Contains(workerMutations, tested):
 				candidates = []string{"TestScripts", "TestSeedsWithWorkers"}
 			case slices.Contains(backupMutations, tested):

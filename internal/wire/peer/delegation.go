@@ -23,8 +23,8 @@ func (k ResourceKey) GetLeaf() []byte { return k[min(resourceKeyLeafOffset, len(
 type DelegationRequest struct {
 	LockAddress
 	File resource.File
-	// Modes has resource.NoMode for each kind that the request has not named.
-	Modes [resource.KindCount]resource.Mode
+	// Kinds has a bit for each kind.
+	Kinds uint8
 }
 
 // Code implements Message.
@@ -32,13 +32,11 @@ func (m DelegationRequest) Code(c *Coder) DelegationRequest {
 	c.begin(TypeDelegationRequest)
 	m.code(c)
 	codeFile(c, &m.File)
-	for kind := range m.Modes {
-		code8(c, &m.Modes[kind])
-	}
+	code8(c, &m.Kinds)
 	return m
 }
 
-// Delegation lets the holder of a delegation lock grant shared locks on further resources.
+// Delegation lets the holder of a delegation lock grant NL, CR and PR on further resources.
 type Delegation struct {
 	LockAddress
 	Resources DelegatedResources
@@ -52,29 +50,22 @@ func (m Delegation) Code(c *Coder) Delegation {
 	return m
 }
 
-// DelegatedRight lets a delegate grant the modes that Mode covers on one resource, each with Sequence.
-type DelegatedRight struct {
-	Sequence uint64
-	Mode     resource.Mode
-}
-
-// DelegatedResources is a list of resources. Each has its DelegatedRight, the length of its key, and that key.
+// DelegatedResources is a list of resources. Each has the sequence number of its grants, the length of its key, and that key.
 type DelegatedResources []byte
 
-const delegatedKeyOffset = 8 + 1 + 1
+const delegatedKeyOffset = 8 + 1
 
 // Append returns the list with one more resource.
-func (r DelegatedResources) Append(key ResourceKey, right DelegatedRight) DelegatedResources {
-	return append(append(order.AppendUint64(r, right.Sequence), uint8(right.Mode), uint8(len(key))), key...)
+func (r DelegatedResources) Append(key ResourceKey, sequence uint64) DelegatedResources {
+	return append(append(order.AppendUint64(r, sequence), uint8(len(key))), key...)
 }
 
-// All returns the keys and the rights. It ignores an incomplete resource at the end.
-func (r DelegatedResources) All() iter.Seq2[ResourceKey, DelegatedRight] {
-	return func(yield func(ResourceKey, DelegatedRight) bool) {
+// All returns the keys and the sequence numbers. It ignores an incomplete resource at the end.
+func (r DelegatedResources) All() iter.Seq2[ResourceKey, uint64] {
+	return func(yield func(ResourceKey, uint64) bool) {
 		for rest := r; len(rest) >= delegatedKeyOffset; {
 			end := delegatedKeyOffset + int(rest[delegatedKeyOffset-1])
-			right := DelegatedRight{Sequence: order.Uint64(rest), Mode: resource.Mode(rest[delegatedKeyOffset-2])}
-			if end > len(rest) || !yield(ResourceKey(rest[delegatedKeyOffset:end]), right) {
+			if end > len(rest) || !yield(ResourceKey(rest[delegatedKeyOffset:end]), order.Uint64(rest)) {
 				return
 			}
 			rest = rest[end:]
