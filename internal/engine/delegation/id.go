@@ -4,30 +4,22 @@ import (
 	"crypto/sha256"
 
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
-	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// resourceID is a map key without a pointer, which the garbage collector need not visit. It holds the kind, and then
-// the length and bytes of a short file name, or zero and 176 bits of the SHA-256 of a long one.
-type resourceID [24]byte
+// fileID is a map key without a pointer, which the garbage collector need not visit. It holds a
+// file's index, and then the length and bytes of a short leaf, or 255 and 168 bits of the SHA-256 of a long one.
+type fileID [24]byte
 
-func computeID(key peer.ResourceKey) (id resourceID) {
-	const nameOffset = 2
-	if len(key) == 0 {
+func computeID(file resource.File) (id fileID) {
+	const leafOffset, hashedLength = 3, 255
+	id[0], id[1] = uint8(file.Index), uint8(file.Index>>8)
+	if len(file.Leaf) <= len(id)-leafOffset {
+		id[2] = uint8(len(file.Leaf))
+		copy(id[leafOffset:], file.Leaf)
 		return id
 	}
-	name := key[1:]
-	if id[0] = key[0]; len(name) <= len(id)-nameOffset {
-		id[1] = uint8(len(name))
-		copy(id[nameOffset:], name)
-		return id
-	}
-	sum := sha256.Sum256(name)
-	copy(id[nameOffset:], sum[:])
-	return id
-}
-
-func (id resourceID) withKind(kind resource.Kind) resourceID {
-	id[0] = uint8(kind)
+	sum := sha256.Sum256(file.Leaf)
+	id[2] = hashedLength
+	copy(id[leafOffset:], sum[:])
 	return id
 }

@@ -4,6 +4,7 @@ package delegation
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
@@ -15,12 +16,16 @@ const (
 	// MinTermBytes is the heap memory of a term with one delegate.
 	MinTermBytes = termBytes + delegateBytes
 	// These are the heap memory of the records, without keys and holder sets.
-	termBytes, delegateBytes, resourceBytes = 640, 160, 88
+	termBytes, delegateBytes, resourceBytes, fileBytes = 640, 160, 40, 64
 
-	// A resource is popular once popularReaderCount delegates have asked for it. Only such a one is read ahead.
-	popularReaderCount = 4
-	// A delegate that misses gets up to readAheadFactor resources for each that it has. The search passes at most maxSkippedCount others.
-	readAheadFactor, maxSkippedCount = 3, 1024
+	// PopularReaderCount is the number of delegates that have asked for a resource, or of its locks, from which it is popular.
+	PopularReaderCount = 4
+	// ReadAheadFactor is the number of resources that a delegate which misses gets for each that it has.
+	ReadAheadFactor = 3
+	// From its second resource on, it also gets one for each delegatesPerReadAhead delegates, since a wide job repeats each miss on all of them.
+	delegatesPerReadAhead = 8
+	// The search passes at most maxSkippedCount other resources.
+	maxSkippedCount = 1024
 
 	// SpareLockCount is the number of unregistered locks that a worker may have beyond one for each of its resources.
 	SpareLockCount = 32
@@ -82,11 +87,11 @@ type Term struct {
 	freeIndexes []int
 	byMember    map[view.MemberID][]*Delegate
 	resources   []Resource // roughly in the order of their first reads
-	indexes     map[resourceID]int32
+	files       map[fileID]File
 	holders     bitMatrix
 	keys        []byte
 
-	keyBytes, namedFileCount, workerLockCount int
+	keyBytes, peakFileCount, namedFileCount, workerLockCount int
 	// These count the resources that are not open, and the popular ones.
 	recalledCount, popularCount int
 }
@@ -96,7 +101,7 @@ func (t *Term) CountDelegates() int { return len(t.delegates) - len(t.freeIndexe
 
 // CountBytes returns the term's heap memory, which follows its peak number of resources.
 func (t *Term) CountBytes() int {
-	return termBytes + len(t.delegates)*delegateBytes + cap(t.resources)*resourceBytes + cap(t.keys) + t.holders.countBytes()
+	return termBytes + len(t.delegates)*delegateBytes + cap(t.resources)*resourceBytes + t.peakFileCount*fileBytes + cap(t.keys) + t.holders.countBytes()
 }
 
 // CountWorkerLocks returns the most unregistered locks that the workers among the delegates may have.
@@ -135,7 +140,7 @@ func (t *Term) FindDelegate(member view.MemberID, lockID uint32) *Delegate {
 // AddDelegate adds a delegate without a resource.
 func (t *Term) AddDelegate(member view.MemberID, lockID uint32, isWorker bool) *Delegate {
 	if t.byMember == nil {
-		t.byMember, t.indexes = make(map[view.MemberID][]*Delegate), make(map[resourceID]int32)
+		t.byMember, t.files = make(map[view.MemberID][]*Delegate), make(map[fileID]File)
 	}
 	if len(t.freeIndexes) == 0 {
 		t.freeIndexes, t.delegates = append(t.freeIndexes, len(t.delegates)), append(t.delegates, nil)
@@ -159,7 +164,7 @@ func (t *Term) countLocks(holder *Delegate, change int) {
 func (t *Term) ImportDelegate(member view.MemberID, lockID uint32) {
 	added := t.AddDelegate(member, lockID, false)
 	if !t.isImported {
-		t.Recall(t.Open(nil, 0), Revoked)
+		t.Recall(t.Get(t.Open(resource.File{Index: resource.DelegationFileIndex}, File{}, 1, 0), 0), Revoked)
 	}
 	t.IsEnding, t.isImported, added.IsEnding = true, true, true
 	t.addHolder(added, &t.resources[0])
@@ -189,37 +194,58 @@ func (t *Term) RemoveDelegate(removed *Delegate) (mayEndWait bool) {
 	return mayEndWait
 }
 
-// Find returns the record of a resource if a delegate may hold it, or nil.
-func (t *Term) Find(key peer.ResourceKey) *Resource {
-	if t.isImported || len(t.resources) == 0 {
-		return t.FindImported()
-	}
-	return t.findID(computeID(key))
+// File refers to the delegated kinds of one file. It is valid until its term loses a resource. The zero value has none.
+type File struct {
+	// numbers has each kind's index in Term.resources plus 1, or zero.
+	numbers [resource.KindCount]int32
 }
 
-func (t *Term) findID(id resourceID) *Resource {
-	if index, isFound := t.indexes[id]; isFound {
-		return &t.resources[index]
-	}
-	return nil
-}
-
-// hasKind reports whether the file of id has a delegated resource in minState or a later one.
-func (t *Term) hasKind(id resourceID, minState State) bool {
-	for kind := range resource.Kind(resource.KindCount) {
-		if found := t.findID(id.withKind(kind)); found != nil && found.State >= minState {
-			return true
+// GetKinds returns a bit for each delegated kind.
+func (f File) GetKinds() (kinds uint8) {
+	for kind, number := range f.numbers {
+		if number != 0 {
+			kinds |= 1 << kind
 		}
 	}
-	return false
+	return kinds
 }
 
-// HasFile reports whether any kind of the file of key is delegated.
-func (t *Term) HasFile(key peer.ResourceKey) bool { return t.hasKind(computeID(key), Open) }
+// FindFile returns the kinds of a file that a delegate may hold.
+func (t *Term) FindFile(file resource.File) File {
+	switch {
+	case len(t.resources) == 0:
+		return File{}
+	case t.isImported:
+		return File{[...]int32{1, 1, 1}}
+	}
+	return t.files[computeID(file)]
+}
 
-// IsFileRecalled reports whether any kind of the file of key is being returned.
-func (t *Term) IsFileRecalled(key peer.ResourceKey) bool {
-	return t.recalledCount > 0 && t.hasKind(computeID(key), Returning)
+// Get returns the record of one kind of a file, or nil.
+func (t *Term) Get(file File, kind resource.Kind) *Resource {
+	if file.numbers[kind] == 0 {
+		return nil
+	}
+	return &t.resources[file.numbers[kind]-1]
+}
+
+// Find returns the record of a resource if a delegate may hold it, or nil.
+func (t *Term) Find(file resource.File, kind resource.Kind) *Resource {
+	return t.Get(t.FindFile(file), kind)
+}
+
+// HasFile reports whether any kind of a file is known to be delegated.
+func (t *Term) HasFile(file resource.File) bool { return !t.isImported && t.FindFile(file) != File{} }
+
+// IsFileRecalled reports whether any kind of a file is being returned.
+func (t *Term) IsFileRecalled(file File) bool {
+	return t.recalledCount > 0 &&
+		slices.ContainsFunc(file.numbers[:], func(number int32) bool { return number != 0 && t.resources[number-1].State != Open })
+}
+
+// HoldsFile reports whether a delegate holds any kind of a file.
+func (t *Term) HoldsFile(holder *Delegate, file File) bool {
+	return slices.ContainsFunc(file.numbers[:], func(number int32) bool { return number != 0 && t.holders.contains(int(number-1), holder.index) })
 }
 
 // GetKey returns the key of a resource. It is valid as long as the pointer is.
@@ -230,24 +256,48 @@ func (t *Term) GetKey(target *Resource) peer.ResourceKey {
 // EachLeaf visits the leaf of each delegated resource.
 func (t *Term) EachLeaf(visit func(leaf []byte)) {
 	for index := range t.resources {
-		visit(t.GetKey(&t.resources[index]).GetLeaf())
+		file, _ := t.GetKey(&t.resources[index]).Split()
+		visit(file.Leaf)
 	}
 }
 
-// Open adds a resource that Find lacks. AddReader must follow.
-func (t *Term) Open(key peer.ResourceKey, sequence uint64) *Resource {
-	id, index := computeID(key), int32(len(t.resources))
-	if len(key.GetLeaf()) > 0 && !t.hasKind(id, Open) {
+// Open adds the kinds of a file that have a bit in kinds, all of which found lacks, and returns the new value of found.
+// Each must get a holder at once.
+func (t *Term) Open(file resource.File, found File, kinds uint8, sequence uint64) File {
+	if len(file.Leaf) > 0 && found == (File{}) {
 		t.namedFileCount++
 	}
 	if len(t.keys) > 2*t.keyBytes {
 		t.compactKeys()
 	}
-	added := Resource{Sequence: sequence, index: index, keyOffset: int32(len(t.keys)), keyLength: uint8(len(key))}
-	t.resources, t.indexes[id] = append(t.resources, added), index
-	t.keys, t.keyBytes = append(t.keys, key...), t.keyBytes+len(key)
-	t.holders.addRow()
-	return &t.resources[index]
+	for kind := range resource.Kind(resource.KindCount) {
+		if kinds>>kind&1 == 0 {
+			continue
+		}
+		offset := len(t.keys)
+		t.keys = peer.AppendResourceKey(t.keys, file, kind)
+		added := Resource{Sequence: sequence, index: int32(len(t.resources)), keyOffset: int32(offset), keyLength: uint8(len(t.keys) - offset)}
+		t.resources, t.keyBytes = append(t.resources, added), t.keyBytes+int(added.keyLength)
+		found.numbers[kind] = added.index + 1
+		t.holders.addRow()
+	}
+	t.files[computeID(file)] = found
+	t.peakFileCount = max(t.peakFileCount, len(t.files))
+	return found
+}
+
+// setNumber changes the entry of a resource in t.files.
+func (t *Term) setNumber(target *Resource, number int32) {
+	file, kind := t.GetKey(target).Split()
+	id := computeID(file)
+	found := t.files[id]
+	if found.numbers[kind] = number; found != (File{}) {
+		t.files[id] = found
+		return
+	}
+	if delete(t.files, id); len(file.Leaf) > 0 {
+		t.namedFileCount--
+	}
 }
 
 func (t *Term) compactKeys() {
@@ -260,30 +310,45 @@ func (t *Term) compactKeys() {
 }
 
 func (t *Term) deleteResource(target *Resource) {
-	key, last := t.GetKey(target), t.resources[len(t.resources)-1]
+	deleted, last := *target, t.resources[len(t.resources)-1]
 	if target.State != Open {
 		t.recalledCount--
 	}
-	if target.readerCount >= popularReaderCount {
+	if target.readerCount >= PopularReaderCount {
 		t.popularCount--
 	}
 	t.holders.removeRow(int(target.index))
 	last.index = target.index
-	*target, t.indexes[computeID(t.GetKey(&last))] = last, last.index
-	id := computeID(key)
-	delete(t.indexes, id)
-	t.resources, t.keyBytes = t.resources[:len(t.resources)-1], t.keyBytes-len(key)
-	if len(key.GetLeaf()) > 0 && !t.hasKind(id, Open) {
-		t.namedFileCount--
-	}
+	*target = last
+	t.setNumber(&last, last.index+1)
+	t.setNumber(&deleted, 0)
+	t.resources, t.keyBytes = t.resources[:len(t.resources)-1], t.keyBytes-int(deleted.keyLength)
 }
 
-// AddReader gives an open resource to a delegate that has asked for it.
-func (t *Term) AddReader(reader *Delegate, target *Resource) {
-	if target.readerCount++; target.readerCount == popularReaderCount {
-		t.popularCount++
+// AddHolder gives a delegate those open kinds of a file that have a bit in kinds. It returns the ones that the delegate has lacked.
+func (t *Term) AddHolder(holder *Delegate, file File, kinds uint8) (added peer.DelegatedSequences) {
+	for kind := range resource.Kind(resource.KindCount) {
+		if target := t.Get(file, kind); kinds>>kind&1 != 0 && target != nil && target.State == Open && !t.IsHolder(holder, target) {
+			t.addHolder(holder, target)
+			added[kind] = target.Sequence
+		}
 	}
-	t.addHolder(reader, target)
+	return added
+}
+
+// AddReader is AddHolder for a delegate that has asked for the file.
+func (t *Term) AddReader(reader *Delegate, file File, kinds uint8) peer.DelegatedSequences {
+	added := t.AddHolder(reader, file, kinds)
+	for kind, sequence := range added {
+		if sequence == 0 {
+			continue
+		}
+		target := t.Get(file, resource.Kind(kind))
+		if target.readerCount++; target.readerCount == PopularReaderCount {
+			t.popularCount++
+		}
+	}
+	return added
 }
 
 func (t *Term) addHolder(holder *Delegate, target *Resource) {
@@ -306,19 +371,23 @@ func (t *Term) removeHolder(holder *Delegate, target *Resource) (mayEndWait bool
 	return mayEndWait
 }
 
-// ReadAhead gives a delegate the popular resources that were first read after the one at missedIndex, for as long as accept
+// ReadAhead gives a delegate the popular resources that were first read after missed, for as long as accept
 // takes them. Their number grows with what the delegate holds, so a node that reads a single file gets no other.
 // A delegate also misses a resource that is on its way to it. ReadAhead returns the number of resources that it has visited.
-func (t *Term) ReadAhead(reader *Delegate, missedIndex int, accept func(*Resource) bool) (visitCount int) {
-	if !reader.mayReadAhead || t.popularCount == 0 {
+func (t *Term) ReadAhead(reader *Delegate, missed File, accept func(*Resource) bool) (visitCount int) {
+	missedIndex := int(slices.Max(missed.numbers[:])) - 1
+	if !reader.mayReadAhead || t.popularCount == 0 || missedIndex < 0 {
 		return 0
 	}
 	reader.mayReadAhead = false
-	limit := reader.heldCount + readAheadFactor*(reader.heldCount-1)
+	limit := reader.heldCount + ReadAheadFactor*(reader.heldCount-1)
+	if reader.heldCount > bits.OnesCount8(missed.GetKinds()) {
+		limit += t.CountDelegates() / delegatesPerReadAhead
+	}
 	for skippedCount := 0; visitCount < len(t.resources) && skippedCount < maxSkippedCount && reader.heldCount < limit; {
 		visitCount++
 		next := &t.resources[(missedIndex+visitCount)%len(t.resources)]
-		if next.State != Open || next.readerCount < popularReaderCount || t.IsHolder(reader, next) {
+		if next.State != Open || next.readerCount < PopularReaderCount || t.IsHolder(reader, next) {
 			skippedCount++
 			continue
 		}
@@ -378,8 +447,8 @@ func (t *Term) MayGrant(target *Resource, version uint32, isDemoted func(view.Me
 	return false
 }
 
-// GetIndex returns the resource's position in its term. It changes only when the term loses a resource.
-func (r *Resource) GetIndex() int { return int(r.index) }
+// CountResources returns the number of resources that the delegate holds.
+func (d *Delegate) CountResources() int { return d.heldCount }
 
 // CountHolders returns the number of delegates that hold the resource.
 func (r *Resource) CountHolders() int { return int(r.holderCount) }

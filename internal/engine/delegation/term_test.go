@@ -13,8 +13,16 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-func buildKey(index int, kind resource.Kind) peer.ResourceKey {
-	return peer.AppendResourceKey(nil, resource.NewLeafFile(fmt.Appendf(nil, "file%dx", index)), kind)
+func buildFile(index int) resource.File {
+	return resource.NewLeafFile(fmt.Appendf(nil, "file%dx", index))
+}
+
+func findOrOpen(term *Term, file resource.File, kind resource.Kind) File {
+	found := term.FindFile(file)
+	if term.Get(found, kind) == nil {
+		found = term.Open(file, found, 1<<kind, 1)
+	}
+	return found
 }
 
 func addDelegates(term *Term, count int) []*Delegate {
@@ -24,13 +32,10 @@ func addDelegates(term *Term, count int) []*Delegate {
 	return slices.Collect(term.ListDelegates())
 }
 
-func readResource(term *Term, reader *Delegate, index int, kind resource.Kind) *Resource {
-	target := term.Find(buildKey(index, kind))
-	if target == nil {
-		target = term.Open(buildKey(index, kind), 1)
-	}
-	term.AddReader(reader, target)
-	return target
+func readResource(term *Term, reader *Delegate, index int, kind resource.Kind) File {
+	found := findOrOpen(term, buildFile(index), kind)
+	term.AddReader(reader, found, 1<<kind)
+	return found
 }
 
 func TestRecallVisitsEachHolderAFewTimes(t *testing.T) {
@@ -39,7 +44,7 @@ func TestRecallVisitsEachHolderAFewTimes(t *testing.T) {
 	var target *Resource
 	delegates := addDelegates(&term, delegateCount)
 	for _, reader := range delegates {
-		target = readResource(&term, reader, 0, resource.Write)
+		target = term.Get(readResource(&term, reader, 0, resource.Write), resource.Write)
 	}
 	term.Recall(target, Revoked)
 	visitCount := 0
@@ -67,17 +72,17 @@ func TestRecallVisitsEachHolderAFewTimes(t *testing.T) {
 func TestReadAheadGrowsAndSkipsUnpopularResources(t *testing.T) {
 	const popularCount = 100
 	var term Term
-	delegates := addDelegates(&term, popularReaderCount+1)
+	delegates := addDelegates(&term, PopularReaderCount+1)
 	for index := range 2 * popularCount {
-		for _, reader := range delegates[index%2 : popularReaderCount] {
+		for _, reader := range delegates[index%2 : PopularReaderCount] {
 			readResource(&term, reader, index, resource.Write)
 		}
 	}
-	reader := delegates[popularReaderCount]
+	reader := delegates[PopularReaderCount]
 	var counts []int
 	for index := 1; index < 10; index += 2 {
 		count := 0
-		term.ReadAhead(reader, readResource(&term, reader, index, resource.Write).GetIndex(), func(*Resource) bool { count++; return true })
+		term.ReadAhead(reader, readResource(&term, reader, index, resource.Write), func(*Resource) bool { count++; return true })
 		counts = append(counts, count)
 	}
 	if expected := []int{0, 3, 15, 63, 19}; !slices.Equal(counts, expected) {
@@ -112,16 +117,14 @@ func TestTermMatchesAMapOfHolders(t *testing.T) {
 			delegates = append(delegates, term.AddDelegate(view.MemberID(len(delegates)+1), 1, false))
 		}
 		leaf := strings.Repeat("x", 1+random.IntN(40)) // on both sides of the length that is hashed
-		key := peer.AppendResourceKey(nil, resource.File{Leaf: []byte(leaf)}, resource.Kind(random.IntN(resource.KindCount)))
-		target, holders := term.Find(key), expected[string(key)]
-		if target == nil {
-			target = term.Open(key, 1)
-		}
+		file, kind := resource.File{Leaf: []byte(leaf)}, resource.Kind(random.IntN(resource.KindCount))
+		key, found := peer.AppendResourceKey(nil, file, kind), findOrOpen(&term, file, kind)
+		target, holders := term.Get(found, kind), expected[string(key)]
 		if !slices.Equal(slices.Collect(term.ListHolders(target)), holders) || !bytes.Equal(term.GetKey(target), key) {
 			t.Fatalf("step %d: %q has the key %q and %d holders, expected %d", step, key, term.GetKey(target), target.CountHolders(), len(holders))
 		}
 		if reader := delegates[random.IntN(len(delegates))]; len(holders) == 0 || random.IntN(3) == 0 && !slices.Contains(holders, reader) {
-			term.AddReader(reader, target)
+			term.AddReader(reader, found, 1<<kind)
 			holders = append(holders, reader)
 			slices.SortFunc(holders, func(first, second *Delegate) int { return first.index - second.index })
 		} else {

@@ -13,7 +13,7 @@ import (
 
 // A master lets the nodes that read a resource grant NL, CR and PR on it themselves, to requests that allow it. A node is
 // a delegate for as long as it holds the group's delegation lock, so delegations move and end with the other locks.
-// It gets each resource with the answer to its first request for it, and popular ones ahead of that.
+// It gets each resource with the answer to its first request for it, and others ahead of that; see readahead.go.
 //
 // A delegated resource has one sequence number, above that of every earlier grant, which all of its grants carry. A
 // request that conflicts with PR or needs its own number first recalls the resource from its holders, which register
@@ -25,8 +25,6 @@ const (
 	maxWriteScore = 7
 	// The terms of a node take at most 1/capPerTermBytes of its cap.
 	capPerTermBytes = 32
-	// maxReadAheadBytes bounds one peer.Delegation.
-	maxReadAheadBytes = 4 << 10
 )
 
 var (
@@ -53,7 +51,6 @@ type delegationState struct {
 	// membersVersion counts the views that may have demoted or promoted a delegate.
 	membersVersion uint32
 
-	key       peer.ResourceKey
 	resources peer.DelegatedResources
 }
 
@@ -73,12 +70,6 @@ func (m *Master) findTerm(cell arena.Cell, groupCopy *Copy) *term {
 		return nil
 	}
 	return m.delegations.terms[cell]
-}
-
-// buildResourceKey returns the key of a resource. The next call overwrites it.
-func (m *Master) buildResourceKey(file resource.File, kind resource.Kind) peer.ResourceKey {
-	m.delegations.key = peer.AppendResourceKey(m.delegations.key[:0], file, kind)
-	return m.delegations.key
 }
 
 func isDelegable(acquisition *peer.Acquisition, item peer.Item) bool {
@@ -193,27 +184,22 @@ func (m *Master) delegateResources(cell arena.Cell, current *term, reader *deleg
 		!m.canDelegate(cell, groupCopy) {
 		return
 	}
-	missedIndex := -1
-	state.resources = state.resources[:0]
+	found, newKinds := current.FindFile(file), uint8(0)
 	for kind := range resource.Kind(resource.KindCount) {
-		if kinds>>kind&1 == 0 {
-			continue
-		}
-		target := current.Find(m.buildResourceKey(file, kind))
-		if target == nil && m.canOpen(current, locktable.Address{Group: cell, File: file, Kind: kind}) {
-			target = current.Open(m.buildResourceKey(file, kind), m.AdvanceClock(1))
-		}
-		if target == nil || target.State != delegation.Open {
-			continue
-		}
-		if missedIndex = target.GetIndex(); !current.IsHolder(reader, target) {
-			current.AddReader(reader, target)
-			state.resources = state.resources.Append(m.buildResourceKey(file, kind), target.Sequence)
+		if kinds>>kind&1 != 0 && current.Get(found, kind) == nil && m.Table.IsReadable(locktable.Address{Group: cell, File: file, Kind: kind}) {
+			newKinds |= 1 << kind
 		}
 	}
+	isFirstFile := reader.CountResources() == 0
+	found = m.openResources(groupCopy, current, file, found, newKinds)
+	state.resources = state.resources[:0].Append(file, current.AddReader(reader, found, kinds))
 	class, readBytes := network.Reply, len(state.resources)
-	if missedIndex >= 0 && m.Network.HasCredit(reader.Member, network.Bulk) {
-		m.readAhead(current, reader, missedIndex)
+	if m.Network.HasCredit(reader.Member, network.Bulk) {
+		m.readPopularFilesAhead(current, reader, found)
+		// A worker is lost too often to hold files on the evidence of one.
+		if readBytes > 0 && !(isFirstFile && reader.IsWorker) {
+			m.readLockedFilesAhead(cell, current, reader, file, kinds)
+		}
 	}
 	if len(state.resources) == 0 {
 		return
@@ -226,19 +212,11 @@ func (m *Master) delegateResources(cell arena.Cell, current *term, reader *deleg
 	network.SendAs(m.Network, reader.Member, class, network.Immediate, peer.Delegation{LockAddress: address, Resources: state.resources})
 }
 
-// canOpen waits for the recall of the file's other kinds, or a request for several would never find all of them returned.
-func (m *Master) canOpen(current *term, address locktable.Address) bool {
-	return !m.isWrittenOften(m.GetCopy(address.Group)) && m.Table.IsReadable(address) &&
-		!current.IsFileRecalled(m.buildResourceKey(address.File, address.Kind))
-}
-
-func (m *Master) readAhead(current *term, reader *delegation.Delegate, missedIndex int) {
-	state, limitBytes := &m.delegations, min(maxReadAheadBytes, m.Network.GetCreditLimit(reader.Member, network.Bulk))
-	m.Cells.AddWork(current.ReadAhead(reader, missedIndex, func(next *delegation.Resource) bool {
-		if len(state.resources) >= limitBytes {
-			return false
-		}
-		state.resources = state.resources.Append(current.GetKey(next), next.Sequence)
-		return true
-	}))
+// openResources adds readable kinds of a file to a term if it may, and returns the new value of found.
+// It waits for the recall of the file's other kinds, or a request for several would never find all of them returned.
+func (m *Master) openResources(groupCopy *Copy, current *term, file resource.File, found delegation.File, kinds uint8) delegation.File {
+	if kinds &^= found.GetKinds(); kinds == 0 || m.isWrittenOften(groupCopy) || current.IsFileRecalled(found) {
+		return found
+	}
+	return current.Open(file, found, kinds, m.AdvanceClock(1))
 }

@@ -31,8 +31,9 @@ func (m *Master) prepareRequest(
 			m.delegateResources(cell, current, readers[len(readers)-1], acquisition.File, kinds)
 		}
 	}
+	found := current.FindFile(acquisition.File)
 	for index, item := range items {
-		target := current.Find(m.buildResourceKey(acquisition.File, item.Kind))
+		target := current.Get(found, item.Kind)
 		switch {
 		case target == nil:
 			continue
@@ -154,7 +155,7 @@ func (m *Master) RecallResource(address locktable.Address) (pendingCount int) {
 	if current == nil || address.File.HasRanges() {
 		return 0
 	}
-	target := current.Find(m.buildResourceKey(address.File, address.Kind))
+	target := current.Find(address.File, address.Kind)
 	if target == nil {
 		return 0
 	}
@@ -168,7 +169,7 @@ func (m *Master) handleRecalled(sender view.MemberID, message peer.Recalled) {
 	if current == nil {
 		return
 	}
-	switch holder, target := current.FindDelegate(sender, message.LockID), current.Find(message.Key); {
+	switch holder, target := current.FindDelegate(sender, message.LockID), current.Find(message.Key.Split()); {
 	case holder == nil || target == nil:
 	case holder.RefusalCount != message.RefusalCount:
 		m.endDelegation(cell, holder)
@@ -184,7 +185,7 @@ func (m *Master) handleRecalled(sender view.MemberID, message peer.Recalled) {
 
 // holdsDelegation reports whether member may have unregistered locks on a resource.
 func (m *Master) holdsDelegation(current *term, member view.MemberID, file resource.File, kind resource.Kind) bool {
-	target := current.Find(m.buildResourceKey(file, kind))
+	target := current.Find(file, kind)
 	return target != nil && slices.ContainsFunc(current.ListDelegatesOf(member), func(holder *delegation.Delegate) bool {
 		return current.IsHolder(holder, target)
 	})

@@ -146,7 +146,7 @@ func (m *Master) awaitsDelegates(current *adoption, grantedCount int, answer *pe
 	granted.ItemCount = uint8(grantedCount)
 	m.prepareRequest(current.cell, delegated, current.owner, &granted, answer)
 	for index, item := range granted.Items[:grantedCount] {
-		if answer.SharedSequences[index] == 0 && m.mayDelegateGrant(delegated, delegated.Find(m.buildResourceKey(granted.File, item.Kind))) {
+		if answer.SharedSequences[index] == 0 && m.mayDelegateGrant(delegated, delegated.Find(granted.File, item.Kind)) {
 			return true
 		}
 	}

@@ -50,7 +50,7 @@ func (m *Master) countNamedFiles(cell arena.Cell, groupCopy *Copy) int {
 // hasFile reports whether a file has a lock or is delegated.
 func (m *Master) hasFile(cell arena.Cell, groupCopy *Copy, file resource.File) bool {
 	current := m.findTerm(cell, groupCopy)
-	return m.Table.HasFile(cell, file) || current != nil && current.HasFile(m.buildResourceKey(file, 0))
+	return m.Table.HasFile(cell, file) || current != nil && current.HasFile(file)
 }
 
 // cachedDepth saves each redirected request of a burst the reading of its fragment's key, which may have 4 KB.

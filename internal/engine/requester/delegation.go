@@ -64,12 +64,6 @@ func (r *Requester) findGrantedDelegation(groupCell arena.Cell) *heldDelegation 
 	return nil
 }
 
-// buildResourceKey returns the key of a resource. The next call overwrites it.
-func (r *Requester) buildResourceKey(file resource.File, kind resource.Kind) peer.ResourceKey {
-	r.resourceKey = peer.AppendResourceKey(r.resourceKey[:0], file, kind)
-	return r.resourceKey
-}
-
 // prepareDelegationRequest returns what to ask for if the node takes up the offer in the answer to a request, or nil.
 // A client that pipelines locks and keeps them would gain nothing, and would make each writer wait for a recall.
 func (r *Requester) prepareDelegationRequest(chain *requestChain) *peer.DelegationRequest {
@@ -123,8 +117,8 @@ func (r *Requester) handleDelegation(_ view.MemberID, message peer.Delegation) {
 	if held == nil || held.isEnding || !r.canCache() {
 		return
 	}
-	for key, sequence := range message.Resources.All() {
-		held.resources.Add(key, sequence)
+	for file, sequences := range message.Resources.All() {
+		held.resources.Add(file, sequences)
 		r.Cells.AddWork(1)
 	}
 	r.chargeCache(held)
@@ -160,12 +154,9 @@ func (r *Requester) grantAsDelegate(groupCell arena.Cell, request *lockRequest) 
 		}
 		return false
 	}
-	var sequences [resource.KindCount]uint64
+	sequences := held.resources.GetSequences(request.file)
 	for kind, mode := range request.modes {
-		if mode == resource.NoMode {
-			continue
-		}
-		if sequences[kind] = held.resources.GetSequence(r.buildResourceKey(request.file, resource.Kind(kind))); sequences[kind] == 0 || !resource.PR.Covers(mode) {
+		if mode != resource.NoMode && (sequences[kind] == 0 || !resource.PR.Covers(mode)) {
 			return false
 		}
 	}
@@ -207,7 +198,7 @@ func (r *Requester) countUnknownLockCapacity() int { return int(r.Memory.Group /
 // computeLockLimit returns the node's share of the unregistered locks that the group's master can take.
 func (r *Requester) computeLockLimit(held *heldDelegation) int {
 	if r.IsWorker { // The master has reserved these, and the last request may add a lock of each kind.
-		return held.resources.Len() + delegation.SpareLockCount - resource.KindCount
+		return held.resources.CountResources() + delegation.SpareLockCount - resource.KindCount
 	}
 	return r.countUnknownLockCapacity() / len(r.View.Members)
 }
@@ -221,7 +212,7 @@ func (r *Requester) handleRecall(sender view.MemberID, message peer.Recall) {
 	case len(message.Key) == 0 || held.isEnding || len(held.recalled) == maxRecalledCount:
 		r.endDelegation(groupCell)
 	default:
-		held.resources.Remove(message.Key)
+		held.resources.Remove(message.Key.Split())
 		held.recalled = append(held.recalled, slices.Clone(message.Key))
 		r.chargeCache(held)
 		r.startReturn(groupCell, held)
@@ -252,7 +243,7 @@ func (r *Requester) needsRegistration(groupCell arena.Cell, lock *lockRecord) bo
 		return false
 	}
 	held := r.delegations[groupCell]
-	return held != nil && (held.isAtLimit || held.resources.GetSequence(r.buildResourceKey(r.getFile(r.Groups.Get(groupCell), lock), lock.getKind())) == 0)
+	return held != nil && (held.isAtLimit || held.resources.GetSequences(r.getFile(r.Groups.Get(groupCell), lock))[lock.getKind()] == 0)
 }
 
 // startRegistration makes the next update of a delegated lock register it.

@@ -75,8 +75,7 @@ type Requester struct {
 	// registrations.
 	dueDelegations, refusedGroups container.Queue[arena.Cell]
 	// cacheCells is the sum over the delegations.
-	cacheCells  int
-	resourceKey peer.ResourceKey
+	cacheCells int
 
 	// inGroup and inSession are the two orders in which locks are visited.
 	inGroup, inSession traversal

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"iter"
+	"math/bits"
 
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
@@ -16,8 +17,13 @@ func AppendResourceKey(buffer []byte, file resource.File, kind resource.Kind) Re
 	return append(order.AppendUint16(append(buffer, uint8(kind)), file.Index), file.Leaf...)
 }
 
-// GetLeaf returns the part of the key that is the file's leaf.
-func (k ResourceKey) GetLeaf() []byte { return k[min(resourceKeyLeafOffset, len(k)):] }
+// Split returns the file and the kind of a key. The file of a malformed key is the internal one of the delegation locks.
+func (k ResourceKey) Split() (resource.File, resource.Kind) {
+	if len(k) < resourceKeyLeafOffset || k[0] >= resource.KindCount {
+		return resource.File{Index: resource.DelegationFileIndex}, 0
+	}
+	return resource.File{Index: order.Uint16(k[1:]), Leaf: k[resourceKeyLeafOffset:]}, resource.Kind(k[0])
+}
 
 // DelegationRequest follows the request for a delegation lock, and asks for the resources whose grant has earned the offer.
 type DelegationRequest struct {
@@ -50,25 +56,50 @@ func (m Delegation) Code(c *Coder) Delegation {
 	return m
 }
 
-// DelegatedResources is a list of resources. Each has the sequence number of its grants, the length of its key, and that key.
+// DelegatedSequences has the sequence number of a delegate's grants for each kind of a file, or zero for one that it lacks.
+type DelegatedSequences [resource.KindCount]uint64
+
+// DelegatedResources is a list of files. Each has its index, a bit for each delegated kind, the length of its leaf, that leaf,
+// and the sequence number of each of those kinds.
 type DelegatedResources []byte
 
-const delegatedKeyOffset = 8 + 1
+const delegatedLeafOffset, sequenceLength = 4, 8
 
-// Append returns the list with one more resource.
-func (r DelegatedResources) Append(key ResourceKey, sequence uint64) DelegatedResources {
-	return append(append(order.AppendUint64(r, sequence), uint8(len(key))), key...)
+// Append returns the list with one more file, or unchanged if no kind is delegated.
+func (r DelegatedResources) Append(file resource.File, sequences DelegatedSequences) DelegatedResources {
+	if sequences == (DelegatedSequences{}) {
+		return r
+	}
+	kindsOffset := len(r) + 2
+	r = append(append(order.AppendUint16(r, file.Index), 0, uint8(len(file.Leaf))), file.Leaf...)
+	for kind, sequence := range sequences {
+		if sequence != 0 {
+			r = order.AppendUint64(r, sequence)
+			r[kindsOffset] |= 1 << kind
+		}
+	}
+	return r
 }
 
-// All returns the keys and the sequence numbers. It ignores an incomplete resource at the end.
-func (r DelegatedResources) All() iter.Seq2[ResourceKey, uint64] {
-	return func(yield func(ResourceKey, uint64) bool) {
-		for rest := r; len(rest) >= delegatedKeyOffset; {
-			end := delegatedKeyOffset + int(rest[delegatedKeyOffset-1])
-			if end > len(rest) || !yield(ResourceKey(rest[delegatedKeyOffset:end]), order.Uint64(rest)) {
+// All returns the files and their sequence numbers. It ignores an incomplete file at the end.
+func (r DelegatedResources) All() iter.Seq2[resource.File, DelegatedSequences] {
+	return func(yield func(resource.File, DelegatedSequences) bool) {
+		for rest := r; len(rest) >= delegatedLeafOffset; {
+			kinds, leafEnd := rest[2], delegatedLeafOffset+int(rest[3])
+			if leafEnd+sequenceLength*bits.OnesCount8(kinds) > len(rest) {
 				return
 			}
-			rest = rest[end:]
+			file := resource.File{Index: order.Uint16(rest), Leaf: rest[delegatedLeafOffset:leafEnd]}
+			var sequences DelegatedSequences
+			rest = rest[leafEnd:]
+			for kind := range sequences {
+				if kinds>>kind&1 != 0 {
+					sequences[kind], rest = order.Uint64(rest), rest[sequenceLength:]
+				}
+			}
+			if !yield(file, sequences) {
+				return
+			}
 		}
 	}
 }

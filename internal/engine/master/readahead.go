@@ -1,0 +1,64 @@
+package master
+
+import (
+	"math/bits"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/delegation"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// This file chooses the resources that a delegate gets before it asks for them. Each is one that another
+// delegate has read or that has a lock, so a new name recalls nobody. See journal/delegation-read-ahead.md.
+
+const (
+	// maxReadAheadBytes bounds one peer.Delegation.
+	maxReadAheadBytes = 4 << 10
+	// A miss examines minNeighborCount files of the lock table, or up to maxNeighborCount if the delegate reads in order.
+	minNeighborCount, maxNeighborCount = 40, 256
+)
+
+func (m *Master) getReadAheadLimit(reader *delegation.Delegate) (limitBytes int) {
+	return min(maxReadAheadBytes, m.Network.GetCreditLimit(reader.Member, network.Bulk))
+}
+
+// readPopularFilesAhead adds resources that other delegates have asked for to the next peer.Delegation.
+func (m *Master) readPopularFilesAhead(current *term, reader *delegation.Delegate, missed delegation.File) {
+	state, limitBytes := &m.delegations, m.getReadAheadLimit(reader)
+	m.Cells.AddWork(current.ReadAhead(reader, missed, func(next *delegation.Resource) bool {
+		if len(state.resources) >= limitBytes {
+			return false
+		}
+		var sequences peer.DelegatedSequences
+		file, kind := current.GetKey(next).Split()
+		sequences[kind] = next.Sequence
+		state.resources = state.resources.Append(file, sequences)
+		return true
+	}))
+}
+
+// readLockedFilesAhead adds the files with locks that follow missed to the next peer.Delegation.
+// A delegate that also holds the file before missed reads in order, and gets all of them. Any other gets the popular ones.
+func (m *Master) readLockedFilesAhead(cell arena.Cell, current *term, reader *delegation.Delegate, missed resource.File, kinds uint8) {
+	groupCopy, state, limitBytes := m.GetCopy(cell), &m.delegations, m.getReadAheadLimit(reader)
+	if m.isWrittenOften(groupCopy) {
+		return
+	}
+	minLockCount, remainingCount := delegation.PopularReaderCount, minNeighborCount
+	if previous, isFound := m.Table.FindPreviousFile(cell, missed); isFound && current.HoldsFile(reader, current.FindFile(previous)) {
+		minLockCount = 0
+		remainingCount += delegation.ReadAheadFactor * reader.CountResources() / bits.OnesCount8(kinds)
+	}
+	remainingCount = min(remainingCount, maxNeighborCount)
+	for file, readableKinds := range m.Table.ListNextFiles(cell, missed, m.GetIndexLimit(m.Groups.Get(groupCopy.Group)), minLockCount) {
+		if remainingCount--; remainingCount < 0 || len(state.resources) >= limitBytes {
+			break
+		}
+		if readableKinds &= kinds; readableKinds != 0 {
+			found := m.openResources(groupCopy, current, file, current.FindFile(file), readableKinds)
+			state.resources = state.resources.Append(file, current.AddHolder(reader, found, readableKinds))
+		}
+	}
+}
