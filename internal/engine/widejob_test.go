@@ -93,6 +93,22 @@ func TestWideJob(t *testing.T) {
 	}
 }
 
+// Creators take a directory in CW and listers in PR, 50 times a second each, which alternates faster than the workers' round trip.
+func TestCreatorsAndListersAreGrantedInBatches(t *testing.T) {
+	skipUnderRaceDetector(t)
+	nodeCount := cmp.Or(*fleetSize, 50)
+	f := newFleet(t, nodeCount/5, nodeCount-nodeCount/5)
+	var creations, listings waitRecord
+	f.repeat(time.Second/50, func() { f.drawRunningNode().useLock("/job/frames", resource.CW, 0, &creations) })
+	f.repeat(time.Second/50, func() { f.drawRunningNode().useLock("/job/frames", resource.PR, 0, &listings) })
+	f.runFor(20 * time.Second)
+	t.Logf("creations: p50 %v, p99 %v; listings: p50 %v, p99 %v",
+		creations.computeQuantile(0.5), creations.computeQuantile(0.99), listings.computeQuantile(0.5), listings.computeQuantile(0.99))
+	if wait := max(creations.computeQuantile(1), listings.computeQuantile(1)); wait > 500*time.Millisecond {
+		t.Errorf("the longest wait is %v, expected at most 500ms", wait)
+	}
+}
+
 func TestLostWorkersDelayNoNewName(t *testing.T) {
 	skipUnderRaceDetector(t)
 	for name, injectFaults := range map[string]func(*wideJob){

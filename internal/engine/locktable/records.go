@@ -176,6 +176,8 @@ const (
 	// ticketImported is the state of a migrated waiter until its requester has
 	// repeated the request. Before that the requester would ignore a ticket.
 	ticketImported ticketState = iota
+	// ticketNew is the state of a ticket that no master has sent, and that may therefore change.
+	ticketNew
 	ticketUnsent
 	ticketSent
 	ticketAcknowledged

@@ -16,6 +16,8 @@ import (
 type referenceLock struct {
 	id              uint32
 	mode, requested resource.Mode
+	// wasMigrated is set if an earlier master may have sent the waiter's ticket.
+	wasMigrated bool
 }
 
 // referenceResource states the grant rules without any of the Table's shortcuts.
@@ -56,8 +58,22 @@ func (r *referenceResource) acquire(lock *referenceLock, mode resource.Mode, may
 	case findConflict(blocked, mode):
 		return Deadlock
 	}
-	lock.requested, r.queue = mode, append(r.queue, lock)
+	lock.requested, lock.wasMigrated, r.queue = mode, false, append(r.queue, lock)
 	return Queued
+}
+
+// joinBatch moves the last waiter to the end of the previous batch of its mode, if no ticket from there on may be known.
+func (r *referenceResource) joinBatch(ticketed map[uint32]bool) {
+	last := len(r.queue) - 1
+	isMovable := func(waiter *referenceLock) bool {
+		return !ticketed[waiter.id] && !waiter.wasMigrated && (waiter.getQueuedMode() == resource.CW || waiter.getQueuedMode() == resource.PR)
+	}
+	for index := last - 1; index >= 0 && isMovable(r.queue[index]) && isMovable(r.queue[last]); index-- {
+		if r.queue[index].requested == r.queue[last].requested {
+			r.queue[index+1], r.queue[last] = r.queue[last], r.queue[index+1]
+			return
+		}
+	}
 }
 
 func (r *referenceResource) dequeue(lock *referenceLock) {
@@ -139,6 +155,9 @@ func (c *comparison) compareAcquire(t *rapid.T, lock *referenceLock) Outcome {
 	if expected := c.acquire(lock, mode, mayWait); actual != expected {
 		t.Fatalf("request of lock %d for %v has outcome %d, expected %d", lock.id, mode, actual, expected)
 	}
+	if actual == Queued {
+		c.joinBatch(c.ticketed)
+	}
 	return actual
 }
 
@@ -211,6 +230,7 @@ func (c *comparison) Migrate(t *rapid.T) {
 	clear(c.notified)
 	c.resumeQueues(t)
 	for _, waiter := range c.queue {
+		waiter.wasMigrated = true
 		c.sendAcquire(waiter, waiter.requested, true)
 	}
 }

@@ -81,7 +81,7 @@ func (t *Table) Acquire(request *Request) (arena.Cell, Outcome) {
 		return 0, WouldBlock
 	}
 	cell := t.createLock(fileCell, request.Kind, request.Holder, resource.NL)
-	t.enqueue(cell, request.Mode, t.listener.AllocateTicket(), ticketUnsent)
+	t.enqueueNewWaiter(cell, request.Mode)
 	return cell, Queued
 }
 
@@ -143,7 +143,7 @@ func (t *Table) convert(cell arena.Cell, request *Request) Outcome {
 	case conflictsWithBlocked:
 		return Deadlock
 	}
-	t.enqueue(cell, request.Mode, t.listener.AllocateTicket(), ticketUnsent)
+	t.enqueueNewWaiter(cell, request.Mode)
 	return Queued
 }
 

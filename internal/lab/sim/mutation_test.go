@@ -22,6 +22,7 @@ var mutations = []mutation{
 	{"frozen copy waits for its target", "master/frozen.go", " || !current.outgoing.mayBeActivated", " || true"},
 	{"frozen copy keeps its values", "master/frozen.go", "return groupCopy.State == Frozen &&", "return false &&"},
 	{"members get distinct numbers", "requester/combine.go", "sequence++", "sequence += 0"},
+	{"batch passes only new tickets", "locktable/batch.go", "waiter.getState() != ticketNew, ", ""},
 	{"copy without a predecessor takes only replays", "master/partial.go", "case slices.ContainsFunc(state.awaited, m.IsReplaced):", "case false:"},
 	{"predecessor claims everything", "master/compact.go", "claim: peer.AllSlots()", "claim: peer.Slots{}"},
 	{"predecessor voids the claim of a takeover", "master/partial.go", "state.claim = peer.AllSlots()", ""},
