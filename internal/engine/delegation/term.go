@@ -27,9 +27,14 @@ const (
 	// The search passes at most maxSkippedCount other resources.
 	maxSkippedCount = 1024
 
-	// SpareLockCount is the number of unregistered locks that a worker may have beyond one for each of its resources.
-	SpareLockCount = 32
+	// A worker may have SpareLockCount unregistered locks, and one more for each of its first maxCountedResources resources.
+	SpareLockCount, maxCountedResources = 32, 192
 )
+
+// ComputeWorkerLockLimit returns the number of unregistered locks that a master reserves for a worker with resourceCount resources.
+func ComputeWorkerLockLimit(resourceCount int) int {
+	return SpareLockCount + min(resourceCount, maxCountedResources)
+}
 
 // State says what a master may do with a delegated resource.
 type State uint8
@@ -158,6 +163,11 @@ func (t *Term) countLocks(holder *Delegate, change int) {
 	if holder.IsWorker {
 		t.workerLockCount += change
 	}
+}
+
+func (t *Term) countResources(holder *Delegate, change int) {
+	t.countLocks(holder, ComputeWorkerLockLimit(holder.heldCount+change)-ComputeWorkerLockLimit(holder.heldCount))
+	holder.heldCount += change
 }
 
 // ImportDelegate adds a delegate of an earlier master, which may hold any resource, to a term without other delegates.
@@ -354,16 +364,14 @@ func (t *Term) AddReader(reader *Delegate, file File, kinds uint8) peer.Delegate
 func (t *Term) addHolder(holder *Delegate, target *Resource) {
 	t.holders.toggle(int(target.index), holder.index)
 	target.holderCount++
-	holder.heldCount++
 	holder.mayReadAhead = true
-	t.countLocks(holder, 1)
+	t.countResources(holder, 1)
 }
 
 func (t *Term) removeHolder(holder *Delegate, target *Resource) (mayEndWait bool) {
 	t.holders.toggle(int(target.index), holder.index)
 	target.holderCount--
-	holder.heldCount--
-	t.countLocks(holder, -1)
+	t.countResources(holder, -1)
 	mayEndWait = target.State == Revoked && (target.holderCount == 0 || int(target.blocker) == holder.index)
 	if target.holderCount == 0 {
 		t.deleteResource(target)

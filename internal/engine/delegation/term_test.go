@@ -108,6 +108,20 @@ func TestTermCountsItsFilesAndLocks(t *testing.T) {
 	}
 }
 
+func TestWorkerReservationIsBounded(t *testing.T) {
+	var term Term
+	reader := addDelegates(&term, 1)[0]
+	for index := range 1000 {
+		readResource(&term, reader, index, resource.Write)
+	}
+	if expected := SpareLockCount + maxCountedResources; term.CountWorkerLocks() != expected {
+		t.Errorf("the term reserves %d locks, expected %d", term.CountWorkerLocks(), expected)
+	}
+	if term.RemoveDelegate(reader); term.CountWorkerLocks() != 0 {
+		t.Errorf("the term reserves %d locks without a delegate", term.CountWorkerLocks())
+	}
+}
+
 func TestTermMatchesAMapOfHolders(t *testing.T) {
 	var term Term
 	random, expected := rand.New(rand.NewPCG(1, 1)), make(map[string][]*Delegate)

@@ -198,7 +198,7 @@ func (r *Requester) countUnknownLockCapacity() int { return int(r.Memory.Group /
 // computeLockLimit returns the node's share of the unregistered locks that the group's master can take.
 func (r *Requester) computeLockLimit(held *heldDelegation) int {
 	if r.IsWorker { // The master has reserved these, and the last request may add a lock of each kind.
-		return held.resources.CountResources() + delegation.SpareLockCount - resource.KindCount
+		return delegation.ComputeWorkerLockLimit(held.resources.CountResources()) - resource.KindCount
 	}
 	return r.countUnknownLockCapacity() / len(r.View.Members)
 }
