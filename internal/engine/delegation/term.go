@@ -16,7 +16,7 @@ const (
 	// MinTermBytes is the heap memory of a term with one delegate.
 	MinTermBytes = termBytes + delegateBytes
 	// These are the heap memory of the records, without keys and holder sets.
-	termBytes, delegateBytes, resourceBytes, fileBytes = 640, 160, 40, 64
+	termBytes, delegateBytes, resourceBytes, fileBytes = 640, 184, 40, 64
 
 	// PopularReaderCount is the number of delegates that have asked for a resource, or of its locks, from which it is popular.
 	PopularReaderCount = 4
@@ -63,6 +63,8 @@ type Delegate struct {
 	index, heldCount int
 	// mayReadAhead is set from a new resource until a read-ahead finds nothing.
 	mayReadAhead bool
+	// position is the file after which a delegate that reads in order misses next.
+	position fileID
 }
 
 // Resource is a resource that at least one delegate holds. A pointer to one is valid until its term gains or loses a resource.
@@ -152,6 +154,7 @@ func (t *Term) AddDelegate(member view.MemberID, lockID uint32, isWorker bool) *
 	}
 	last := len(t.freeIndexes) - 1
 	added := &Delegate{Member: member, LockID: lockID, IsWorker: isWorker, index: t.freeIndexes[last]}
+	added.SetPosition(resource.File{Index: resource.DelegationFileIndex}) // which precedes no file
 	t.delegates[added.index], t.freeIndexes = added, t.freeIndexes[:last]
 	t.byMember[member] = append(t.byMember[member], added)
 	t.holders.addColumn(added.index)
@@ -251,11 +254,6 @@ func (t *Term) HasFile(file resource.File) bool { return !t.isImported && t.Find
 func (t *Term) IsFileRecalled(file File) bool {
 	return t.recalledCount > 0 &&
 		slices.ContainsFunc(file.numbers[:], func(number int32) bool { return number != 0 && t.resources[number-1].State != Open })
-}
-
-// HoldsFile reports whether a delegate holds any kind of a file.
-func (t *Term) HoldsFile(holder *Delegate, file File) bool {
-	return slices.ContainsFunc(file.numbers[:], func(number int32) bool { return number != 0 && t.holders.contains(int(number-1), holder.index) })
 }
 
 // GetKey returns the key of a resource. It is valid as long as the pointer is.
@@ -454,6 +452,12 @@ func (t *Term) MayGrant(target *Resource, version uint32, isDemoted func(view.Me
 	target.checkedVersion = version + 1
 	return false
 }
+
+// SetPosition records the last file that the delegate has missed, or has got ahead in order.
+func (d *Delegate) SetPosition(file resource.File) { d.position = computeID(file) }
+
+// IsAtPosition reports whether file is that of the last SetPosition.
+func (d *Delegate) IsAtPosition(file resource.File) bool { return d.position == computeID(file) }
 
 // CountResources returns the number of resources that the delegate holds.
 func (d *Delegate) CountResources() int { return d.heldCount }

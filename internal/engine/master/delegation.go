@@ -190,14 +190,12 @@ func (m *Master) delegateResources(cell arena.Cell, current *term, reader *deleg
 			newKinds |= 1 << kind
 		}
 	}
-	isFirstFile := reader.CountResources() == 0
 	found = m.openResources(groupCopy, current, file, found, newKinds)
 	state.resources = state.resources[:0].Append(file, current.AddReader(reader, found, kinds))
 	class, readBytes := network.Reply, len(state.resources)
 	if m.Network.HasCredit(reader.Member, network.Bulk) {
 		m.readPopularFilesAhead(current, reader, found)
-		// A worker is lost too often to hold files on the evidence of one.
-		if readBytes > 0 && !(isFirstFile && reader.IsWorker) {
+		if readBytes > 0 {
 			m.readLockedFilesAhead(cell, current, reader, file, kinds)
 		}
 	}

@@ -40,21 +40,27 @@ func (m *Master) readPopularFilesAhead(current *term, reader *delegation.Delegat
 }
 
 // readLockedFilesAhead adds the files with locks that follow missed to the next peer.Delegation.
-// A delegate that also holds the file before missed reads in order, and gets all of them. Any other gets the popular ones.
+// A delegate whose position is the file before missed reads in order, and gets all of them. Any other gets the popular ones.
 func (m *Master) readLockedFilesAhead(cell arena.Cell, current *term, reader *delegation.Delegate, missed resource.File, kinds uint8) {
 	groupCopy, state, limitBytes := m.GetCopy(cell), &m.delegations, m.getReadAheadLimit(reader)
-	if m.isWrittenOften(groupCopy) {
+	// A worker is lost too often to hold files on the evidence of one.
+	if m.isWrittenOften(groupCopy) || reader.IsWorker && reader.CountResources() <= bits.OnesCount8(kinds) {
+		reader.SetPosition(missed)
 		return
 	}
 	minLockCount, remainingCount := delegation.PopularReaderCount, minNeighborCount
-	if previous, isFound := m.Table.FindPreviousFile(cell, missed); isFound && current.HoldsFile(reader, current.FindFile(previous)) {
+	if previous, isFound := m.Table.FindPreviousFile(cell, missed); isFound && reader.IsAtPosition(previous) {
 		minLockCount = 0
 		remainingCount += delegation.ReadAheadFactor * reader.CountResources() / bits.OnesCount8(kinds)
 	}
 	remainingCount = min(remainingCount, maxNeighborCount)
+	reader.SetPosition(missed)
 	for file, readableKinds := range m.Table.ListNextFiles(cell, missed, m.GetIndexLimit(m.Groups.Get(groupCopy.Group)), minLockCount) {
 		if remainingCount--; remainingCount < 0 || len(state.resources) >= limitBytes {
 			break
+		}
+		if minLockCount == 0 {
+			reader.SetPosition(file)
 		}
 		if readableKinds &= kinds; readableKinds != 0 {
 			found := m.openResources(groupCopy, current, file, current.FindFile(file), readableKinds)
