@@ -27,7 +27,7 @@ const (
 	// The search passes at most maxSkippedCount other resources.
 	maxSkippedCount = 1024
 
-	// A worker may have SpareLockCount unregistered locks, and one more for each of its first maxCountedResources resources.
+	// SpareLockCount is the number of unregistered locks that a worker may have, with one more for each of its first maxCountedResources resources.
 	SpareLockCount, maxCountedResources = 32, 192
 )
 
