@@ -156,8 +156,14 @@ func (fs *fileSystem) fillAttributeReply(from caller, target *node, in *fuse.Get
 }
 
 func (fs *fileSystem) readAttributeReply(from caller, target *node, in *fuse.GetAttrIn, out *fuse.AttrOut) error {
+	claims := claimAttributes(target)
+	claims[0] = fs.claimMetaForRead(target)
+	isShared := claims[0].isShared()
 	return fs.withSizeLocks(from, target, func() error {
 		timeout, err := fs.reportAttributes(target, true, &out.Attr)
+		if isShared {
+			timeout = 0
+		}
 		out.Nlink = fs.hidden.countVisibleLinks(target, out.Nlink)
 		if fs.isRenameThroughAlias(&in.InHeader, target) {
 			out.Mode, timeout = out.Mode|writeBits, 0
@@ -167,7 +173,7 @@ func (fs *fileSystem) readAttributeReply(from caller, target *node, in *fuse.Get
 			return errOldPermissions
 		}
 		return err
-	}, claimAttributes(target)...)
+	}, claims...)
 }
 
 // SetAttr implements fuse.RawFileSystem. The kernel implements O_TRUNC with it.
@@ -335,13 +341,16 @@ func encodeTime(isSet, isNow bool, seconds uint64, nanoseconds uint32) unix.Time
 	return unix.Timespec{Sec: int64(seconds), Nsec: int64(nanoseconds)}
 }
 
-// withMetaLock runs operation on the node of header with its meta lock pinned in mode.
+// withMetaLock runs operation on the node of header with its meta lock pinned in mode. A shared directory needs only CR for PR.
 func (fs *fileSystem) withMetaLock(
 	cancel <-chan struct{}, header *fuse.InHeader, mode loftlock.Mode, operation func(*node) error,
 ) fuse.Status {
 	return fs.withNode(header.NodeId, func(target *node) error {
-		return fs.withLocks(newCaller(cancel, header), func() error { return operation(target) },
-			claimMeta(target, mode))
+		required := claimMeta(target, mode)
+		if mode == loftlock.PR {
+			required = fs.claimMetaForRead(target)
+		}
+		return fs.withLocks(newCaller(cancel, header), func() error { return operation(target) }, required)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/names"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
@@ -62,17 +63,21 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 }
 
 func (c *creation) openFile() (err error) {
-	fs, required := c.fs, claimMeta(c.parent, loftlock.EX)
-	if state := c.call.getState(); state.restart.isCreation && state.restart.isLastName(c.entryName) {
-		required = claimRestartedCreation(c.parent)
+	fs, required := c.fs, claimRestartedCreation(c.parent)
+	if state := c.call.getState(); !state.restart.isCreation || !state.restart.isLastName(c.entryName) {
+		required = fs.claimDirectory(c.parent, names.Change)
 	}
-	err = fs.withLocks(c.from, func() (err error) {
+	findOrCreate := func() (err error) {
 		// On NFS, only the open lock keeps the file once the directory's lock is free.
-		if err = c.findOrCreateFile(); err == nil && fs.source.isNFS {
+		if err = c.findOrCreateFile(required.isShared()); err == nil && fs.source.isNFS {
 			c.opened, err = fs.startOpen(c.from, c.child, c.in.Flags)
 		}
 		return err
-	}, required)
+	}
+	if err = fs.withLocks(c.from, findOrCreate, required); errors.Is(err, errNeedsExclusion) {
+		required = claimMeta(c.parent, loftlock.EX)
+		err = fs.withLocks(c.from, findOrCreate, required)
+	}
 	if err == nil && c.opened == nil {
 		c.opened, err = fs.startOpen(c.from, c.child, c.in.Flags)
 	}
@@ -86,24 +91,29 @@ func (c *creation) openFile() (err error) {
 }
 
 // findOrCreateFile needs the meta lock of the directory.
-func (c *creation) findOrCreateFile() error {
+func (c *creation) findOrCreateFile(isShared bool) error {
 	fs, in := c.fs, c.in
 	c.call.finish()
-	if err := fs.checkCreation(in.Caller, c.entryName); err != nil {
-		return err
-	}
 	create := func() (err error) {
 		flags := int(in.Flags&forwardedOpenFlags) | unix.O_CREAT | unix.O_EXCL | fs.source.getOpenFlags()
 		c.descriptor, err = unix.Openat(c.parent.descriptor, c.name, flags, in.Mode)
 		return err
 	}
-	err := fs.allocateSpace(func() error { return fs.runAsCreator(in.Caller, in.Umask, create) })
+	err := fs.checkCreation(in.Caller, c.entryName)
+	if err == nil {
+		err = fs.allocateSpace(func() error { return fs.runAsCreator(in.Caller, in.Umask, create) })
+	}
 	if c.isNew = err == nil; c.isNew {
 		fs.discardOvertakenAttributes(c.parent)
 		err = fs.publishDirectoryChange(c.parent)
 	}
-	if err == nil || errors.Is(err, unix.EEXIST) && in.Flags&unix.O_EXCL == 0 {
-		c.child, err = fs.findChild(c.parent, c.name, new(unix.Statx_t))
+	switch {
+	case err == nil && isShared: // The name may already lead to another file.
+		c.child, err = fs.findOpenChild(c.entryName, c.descriptor)
+	case err == nil || errors.Is(err, unix.EEXIST) && in.Flags&unix.O_EXCL == 0:
+		if c.child, err = fs.findChild(c.parent, c.name, new(unix.Statx_t)); isShared && errors.Is(err, unix.ENOENT) {
+			return errNeedsExclusion
+		}
 	}
 	switch {
 	case err != nil:

@@ -44,17 +44,21 @@ func (fs *fileSystem) getCheckedCredentials(from fuse.Caller, nodes ...*node) cr
 	return credentials{}
 }
 
-// checkCreation repeats the kernel's check that from may add name, unless it exists. The caller has pinned the meta
-// lock of the directory.
+// checkCreation repeats the kernel's check that from may add name. EEXIST replaces a refusal if the name exists. The caller
+// has pinned the meta lock of the directory.
 func (fs *fileSystem) checkCreation(from fuse.Caller, name entryName) error {
 	parent := name.parent
 	user := fs.getCheckedCredentials(from, parent)
-	if user.Uid == 0 || readStat(parent.descriptor, name.name, new(unix.Statx_t)) == nil {
+	if user.Uid == 0 {
 		return nil
 	}
-	return user.run(func() error {
+	err := user.run(func() error {
 		return unix.Faccessat(parent.descriptor, ".", unix.W_OK|unix.X_OK, unix.AT_EACCESS)
 	})
+	if err != nil && readStat(parent.descriptor, name.name, new(unix.Statx_t)) == nil {
+		return unix.EEXIST
+	}
+	return err
 }
 
 // run calls operation on a thread that has the mount's own credentials. Unlike runAsCaller it gives up the capabilities

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/names"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
 // withDirectory is withNode for an operation on the entries of a directory. If another node has removed the directory,
@@ -55,6 +57,10 @@ func (fs *fileSystem) createEntry(
 	create func(parent *node) error,
 ) fuse.Status {
 	return fs.withDirectory(header.NodeId, func(parent *node) error {
+		required := claimMeta(parent, loftlock.EX)
+		if fusedev.Opcode(header.Opcode) == fusedev.OpcodeMkdir { // In a shared directory, another node could replace any other file.
+			required = fs.claimDirectory(parent, names.Change)
+		}
 		return fs.withLocks(newCaller(cancel, header), func() error {
 			if err := fs.checkCreation(header.Caller, entryName{parent, name}); err != nil {
 				return err
@@ -65,7 +71,7 @@ func (fs *fileSystem) createEntry(
 				return err
 			}
 			return fs.reportNewEntry(header, parent, name, out)
-		}, claimMeta(parent, loftlock.EX))
+		}, required)
 	})
 }
 
@@ -117,7 +123,7 @@ func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 
 // listHiddenEntries returns the hidden names in directory, or stops at the first other one. It returns neither if the
 // directory cannot be read.
-func (s *source) listHiddenEntries(directory *node) (names []string, hasVisible bool) {
+func (s *source) listHiddenEntries(directory *node) (hiddenNames []string, hasVisible bool) {
 	file, err := os.OpenFile(directory.getPath(), unix.O_DIRECTORY, 0)
 	if err != nil {
 		return nil, false
@@ -126,9 +132,9 @@ func (s *source) listHiddenEntries(directory *node) (names []string, hasVisible 
 	for {
 		next, err := file.Readdirnames(1)
 		if err != nil || !s.isHiddenName(next[0]) {
-			return names, err == nil
+			return hiddenNames, err == nil
 		}
-		names = append(names, next[0])
+		hiddenNames = append(hiddenNames, next[0])
 	}
 }
 
@@ -159,7 +165,7 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 	opened := fs.getHandle(in.Fh)
 	return toStatus(fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
 		return fs.readEntries(opened, in, out)
-	}, claimMeta(opened.node, loftlock.PR)))
+	}, fs.claimDirectory(opened.node, names.Read)))
 }
 
 // readEntries needs the meta lock of the directory.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/names"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
@@ -24,12 +25,14 @@ type entry struct {
 	child    *node // nil if the name does not exist
 	// mayBeCached is false if the kernel has not had child under this name.
 	mayBeCached bool
+	// parentClaim is the meta lock of the parent.
+	parentClaim claim
 }
 
 func (e entry) getCachedEntry() cachedEntry { return cachedEntry{e.parentID, e.name} }
 
 // entryChange is an unlink, rmdir or rename. It needs the meta locks of its directories and files, and the name locks
-// of the files, in EX.
+// of the files, in EX. A shared directory needs only CW for a change of files, whose own locks keep their names constant.
 type entryChange struct {
 	fs     *fileSystem
 	from   caller
@@ -103,12 +106,12 @@ func (c *entryChange) getVictim() *node {
 }
 
 func (c *entryChange) run(entries ...entry) error {
-	var names []entryName
+	var changedNames []entryName
 	for _, next := range entries {
-		names = append(names, next.entryName)
+		changedNames = append(changedNames, next.entryName)
 	}
 	c.entries, c.call = entries, c.fs.calls.getCall(c.from.threadID)
-	c.canRestart = c.call.getState().canRestart(names...)
+	c.canRestart = c.call.getState().canRestart(changedNames...)
 	defer c.dropChildren()
 	err := c.runWithLocks(c.apply)
 	if c.applied != nil {
@@ -123,7 +126,7 @@ func (c *entryChange) run(entries ...entry) error {
 		}
 		repeated := entryChange{fs: c.fs, entries: entries, flags: c.flags}
 		return c.call.startRestart(restart{
-			names: names, removesLast: c.removesLast(), prepare: repeated.prepareRestart,
+			names: changedNames, removesLast: c.removesLast(), prepare: repeated.prepareRestart,
 			hidesLast: c.isRename() && c.flags&unix.RENAME_NOREPLACE != 0,
 		})
 	}
@@ -178,11 +181,39 @@ func (c *entryChange) prepareRestart(from caller) {
 
 // runWithLocks runs operation with the children resolved and all locks pinned. Lock order needs the inode numbers
 // first, so it resolves the names, pins the locks, and repeats both if a name has changed meanwhile.
-func (c *entryChange) runWithLocks(operation func() error) (err error) {
-	var parentClaims, nameClaims, staleClaims []claim
-	for _, next := range c.entries {
-		parentClaims = append(parentClaims, claimMeta(next.parent, loftlock.EX))
+func (c *entryChange) runWithLocks(operation func() error) error {
+	mayShare := c.isRename() && !c.fs.lacksNoReplace.Load() || !c.isRename() && c.flags != unix.AT_REMOVEDIR
+	err := c.runWithParents(c.claimParents(mayShare), operation)
+	if errors.Is(err, errNeedsExclusion) {
+		return c.runWithParents(c.claimParents(false), operation)
 	}
+	return err
+}
+
+// claimParents sets and returns the parentClaim of each entry.
+func (c *entryChange) claimParents(mayShare bool) (claims []claim) {
+	for index := range c.entries {
+		next := &c.entries[index]
+		switch {
+		case index > 0 && next.parent == c.entries[0].parent:
+			next.parentClaim = claims[0]
+		case mayShare:
+			next.parentClaim = c.fs.claimDirectory(next.parent, names.Change)
+		default:
+			next.parentClaim = claimMeta(next.parent, loftlock.EX)
+		}
+		claims = append(claims, next.parentClaim)
+	}
+	return claims
+}
+
+// isShared reports whether other nodes may change a directory of the change meanwhile.
+func (c *entryChange) isShared() bool {
+	return c.entries[0].parentClaim.isShared() || c.getLast().parentClaim.isShared()
+}
+
+func (c *entryChange) runWithParents(parentClaims []claim, operation func() error) (err error) {
+	var nameClaims, staleClaims []claim
 	metaClaims := parentClaims
 	for isDone := false; !isDone && err == nil; {
 		var namePins pinSet
@@ -195,8 +226,11 @@ func (c *entryChange) runWithLocks(operation func() error) (err error) {
 				return err
 			}
 			tryPinOthers := func(claims []claim) (pinSet, bool) {
-				isPinned := func(required claim) bool { return slices.Contains(pinned, required) }
-				return c.fs.tryPinLocks(slices.DeleteFunc(slices.Clone(claims), isPinned)...)
+				claims = slices.DeleteFunc(slices.Clone(claims), func(required claim) bool { return slices.Contains(pinned, required) })
+				if c.isShared() { // The name may have changed before a new pin.
+					return nil, len(claims) == 0
+				}
+				return c.fs.tryPinLocks(claims...)
 			}
 			pins, hasMetaLocks := tryPinOthers(metaClaims)
 			defer pins.unpinAll()
@@ -231,7 +265,7 @@ func (c *entryChange) hasEntries(directory *node) bool {
 func (c *entryChange) resolveChildren() (metaClaims, nameClaims []claim, err error) {
 	for index := range c.entries {
 		next := &c.entries[index]
-		metaClaims = append(metaClaims, claimMeta(next.parent, loftlock.EX))
+		metaClaims = append(metaClaims, next.parentClaim)
 		if next.child, err = c.fs.findChild(next.parent, next.name, new(unix.Statx_t)); errors.Is(err, unix.ENOENT) {
 			continue
 		} else if err != nil {
@@ -241,6 +275,9 @@ func (c *entryChange) resolveChildren() (metaClaims, nameClaims []claim, err err
 			c.fs.dropReference(next.child)
 		} else {
 			c.children = append(c.children, next.child)
+		}
+		if next.child.isDirectory() && c.isShared() {
+			return nil, nil, errNeedsExclusion
 		}
 		next.mayBeCached = c.fs.moves.mayHaveEntry(*next)
 		metaClaims = append(metaClaims, claimMeta(next.child, loftlock.EX))
@@ -300,7 +337,7 @@ func (c *entryChange) apply() error {
 		return errRestart // The kernel would update other files.
 	}
 	user := fs.getCheckedCredentials(c.header.Caller, first.parent, first.child, last.parent, last.child)
-	change := func() error { return user.run(c.changeSource) }
+	change := func() error { return c.changeSource(user, c.flags) }
 	for _, next := range c.entries {
 		if next.child != nil && next.parentID != next.parent.id && fs.entries.markConflict(next.child) {
 			fs.entries.invalidateEntries(next.child) // The kernel updates only the entries of the alias.
@@ -308,9 +345,12 @@ func (c *entryChange) apply() error {
 	}
 	c.recordUnlink()
 	var err error
-	if victim := c.getVictim(); victim != nil && fs.source.isNFS {
+	switch victim := c.getVictim(); {
+	case victim != nil && fs.source.isNFS:
 		err = fs.hidden.removeFile(c.header.Caller, c.getLast().entryName, victim, c.isRename(), change)
-	} else {
+	case c.isShared():
+		err = c.changeSharedDirectory(user)
+	default:
 		err = change()
 	}
 	for _, child := range c.children {
@@ -320,7 +360,9 @@ func (c *entryChange) apply() error {
 		return err
 	}
 	fs.retainLockedInode(c.getVictim())
-	c.recordOwnChange()
+	if !c.isShared() {
+		c.recordOwnChange()
+	}
 	if c.isRename() {
 		c.recordMove(c.entries[0], c.entries[1])
 		if c.isExchange() {
@@ -385,14 +427,39 @@ func (c *entryChange) isUpdatedByKernel(changed entry) bool {
 	return view.child == changed.child && !view.isAlias
 }
 
-func (c *entryChange) changeSource() error {
+func (c *entryChange) changeSource(user credentials, flags uint32) error {
 	c.fs.sourceChangeMutex.RLock()
 	defer c.fs.sourceChangeMutex.RUnlock()
 	first, last := c.entries[0], c.getLast()
-	if c.isRename() {
-		return unix.Renameat2(first.parent.descriptor, first.name, last.parent.descriptor, last.name, uint(c.flags))
+	return user.run(func() error {
+		if c.isRename() {
+			return unix.Renameat2(first.parent.descriptor, first.name, last.parent.descriptor, last.name, uint(flags))
+		}
+		return unix.Unlinkat(first.parent.descriptor, first.name, int(flags))
+	})
+}
+
+// changeSharedDirectory is changeSource while another node may create a missing name, whose file this one has not locked.
+func (c *entryChange) changeSharedDirectory(user credentials) error {
+	flags := c.flags
+	switch isLastMissing := c.getLast().child == nil; {
+	case c.entries[0].child == nil || isLastMissing && c.isExchange():
+		return unix.ENOENT
+	case isLastMissing:
+		flags |= unix.RENAME_NOREPLACE
 	}
-	return unix.Unlinkat(first.parent.descriptor, first.name, int(c.flags))
+	c.recordOwnChange()
+	c.applied.prepareRelease() // Other nodes see the change without a release.
+	err := c.changeSource(user, flags)
+	if err != nil && c.applied != nil {
+		c.applied.markHandled()
+		c.applied = nil
+	}
+	if flags != c.flags && (errors.Is(err, unix.EEXIST) || errors.Is(err, unix.EINVAL)) {
+		c.fs.lacksNoReplace.Store(errors.Is(err, unix.EINVAL))
+		return errNeedsExclusion
+	}
+	return err
 }
 
 // recordMove follows a rename, after which the kernel keeps the entry that it had for from under the name of to.

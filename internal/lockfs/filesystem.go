@@ -69,6 +69,8 @@ type fileSystem struct {
 	// accountsWriteCalls is set on Linux 6.9 and later, where each write adds its length to write_bytes of its thread.
 	accountsWriteCalls atomic.Bool
 	barrierProbe       barrierProbe
+	// lacksNoReplace is set once the source has refused RENAME_NOREPLACE, as CephFS does.
+	lacksNoReplace atomic.Bool
 	// mountDevice is st_dev of the files on the mount.
 	mountDevice uint64
 	// hadBackingDevice says that getBackingDevicePath has existed.

@@ -137,7 +137,9 @@ func (fs *fileSystem) withLocks(from caller, operation func() error, claims ...c
 
 // pinLocks sorts claims into lock order and pins them all, or none. Claims on the same lock must be equal.
 func (fs *fileSystem) pinLocks(from caller, claims ...claim) (pins pinSet, err error) {
-	isChange := slices.ContainsFunc(claims, func(required claim) bool { return required.mode == loftlock.EX })
+	isChange := slices.ContainsFunc(claims, func(required claim) bool {
+		return required.mode == loftlock.EX || required.slot == metaSlot && required.mode == loftlock.CW
+	})
 	if isChange && fs.hasLostLock(from.threadID) {
 		return nil, errLocksUnavailable
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/names"
 )
 
 // entryName is a name in a directory.
@@ -31,6 +31,8 @@ type lookup struct {
 	kind callType
 	// isMissing says that the source lacks the name.
 	isMissing bool
+	// isShared says that other nodes may change the name during the lookup, so the kernel must not cache the result.
+	isShared bool
 }
 
 // Lookup implements fuse.RawFileSystem.
@@ -47,15 +49,19 @@ func (fs *fileSystem) Lookup(
 	}
 	return fs.withDirectory(header.NodeId, func(parent *node) error {
 		call := fs.calls.getCall(header.Pid)
-		l := lookup{entryName{parent, name}, call.getState(), fs, newCaller(cancel, header), call, header, callUnknown, false}
+		l := lookup{
+			entryName: entryName{parent, name}, callState: call.getState(), fs: fs, from: newCaller(cancel, header), call: call,
+			header: header,
+		}
 		if l.restart.isFirstName(l.entryName) {
 			call.takePreparation() // The thread has locked the directory again.
 		}
 		fs.calls.prepareRestart(l.from)
-		required, isCreation := claimMeta(parent, loftlock.PR), l.isRestartedCreation()
-		if isCreation {
-			required = claimRestartedCreation(parent)
+		required, isCreation := claimRestartedCreation(parent), l.isRestartedCreation()
+		if !isCreation {
+			required = fs.claimDirectory(parent, names.Read)
 		}
+		l.isShared = required.isShared()
 		pins, err := fs.pinLocks(l.from, required)
 		if err != nil {
 			return err
@@ -67,7 +73,7 @@ func (fs *fileSystem) Lookup(
 			return err
 		}
 		defer pins.unpinAll()
-		if l.isMissing && header.NodeId == parent.id && fs.missing.cacheName(l.from, l.entryName, out) {
+		if l.isMissing && !l.isShared && header.NodeId == parent.id && fs.missing.cacheName(l.from, l.entryName, out) {
 			return nil
 		}
 		return err
@@ -112,12 +118,12 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 	} else if result.isAlias {
 		return fs.reportAlias(child, out)
 	}
-	if fs.isUncached(child) && !fs.moves.isOwnThread(l.from.threadID) {
+	if !l.isShared && fs.isUncached(child) && !fs.moves.isOwnThread(l.from.threadID) {
 		fs.scans.observeLookup(l.entryName, child, l.header.Caller)
 	}
 	isWatched := fs.moves.watchDirectory(child, l.header.Caller)
 	// A request for the name lock would end the wait of the node whose rename this mount is following.
-	isCacheable := l.header.NodeId == l.parent.id && !fs.moves.isOwnThread(l.from.threadID) &&
+	isCacheable := !l.isShared && l.header.NodeId == l.parent.id && !fs.moves.isOwnThread(l.from.threadID) &&
 		fs.entries.prepareLookup(l.parent, child)
 	if err := l.from.waitForChannel(fs.lifetime, isWatched); err != nil {
 		return err
@@ -171,8 +177,7 @@ func (l *lookup) needsAlias(child *node, linkCount uint32) (bool, error) {
 	case kind == callRenameNoReplace && l.lastLookup.child == child && l.lastLookup.entryName != l.entryName &&
 		l.canRestart(l.lastLookup.entryName, l.entryName) && !l.restart.isFirstName(l.entryName):
 		// The kernel would answer EEXIST, although the old name may be gone.
-		names := []entryName{l.lastLookup.entryName, l.entryName}
-		return false, l.call.startRestart(restart{names: names, isGuessed: true})
+		return false, l.call.startRestart(restart{names: []entryName{l.lastLookup.entryName, l.entryName}, isGuessed: true})
 	case kind >= callRename:
 		// A rename whose two lookups give one inode succeeds without a request.
 		return true, nil

@@ -104,7 +104,9 @@ func (n *node) isDirectory() bool { return n.fileType == unix.S_IFDIR }
 func (n *node) isFIFO() bool      { return n.fileType == unix.S_IFIFO }
 
 // getPath returns a path for the system calls that reject an O_PATH descriptor.
-func (n *node) getPath() string { return "/proc/self/fd/" + strconv.Itoa(n.descriptor) }
+func (n *node) getPath() string { return getDescriptorPath(n.descriptor) }
+
+func getDescriptorPath(descriptor int) string { return "/proc/self/fd/" + strconv.Itoa(descriptor) }
 
 // readStat reads the attributes of name in directory, or of directory itself if name is empty.
 func readStat(directory int, name string, stat *unix.Statx_t) error {
@@ -155,6 +157,25 @@ func (fs *fileSystem) referenceChild(parent *node, name string, stat *unix.Statx
 	if err != nil {
 		return nil, err
 	}
+	return fs.adoptDescriptor(entryName{parent, name}, descriptor, stat, replacesName), nil
+}
+
+// findOpenChild is findChild for the file that openDescriptor has opened under name.
+func (fs *fileSystem) findOpenChild(name entryName, openDescriptor int) (*node, error) {
+	descriptor, err := unix.Open(getDescriptorPath(openDescriptor), pathFlags&^unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, err
+	}
+	var stat unix.Statx_t
+	if err := readStat(descriptor, "", &stat); err != nil {
+		closeDescriptor(descriptor)
+		return nil, err
+	}
+	return fs.adoptDescriptor(name, descriptor, &stat, true), nil
+}
+
+// adoptDescriptor returns a reference to the node of descriptor, which has O_PATH and the attributes stat. It keeps or closes descriptor.
+func (fs *fileSystem) adoptDescriptor(name entryName, descriptor int, stat *unix.Statx_t, replacesName bool) *node {
 	found := readIdentity(descriptor, "", stat)
 	predecessor := fs.findPredecessor(found)
 	fs.mutex.Lock()
@@ -169,12 +190,12 @@ func (fs *fileSystem) referenceChild(parent *node, name string, stat *unix.Statx
 		child.descriptor, descriptor = descriptor, noDescriptor
 	}
 	if replacesName || child.parent == nil && child != fs.root {
-		child.parent, child.name = parent, name
+		child.parent, child.name = name.parent, name.name
 	}
 	fs.addReference(child)
 	fs.mutex.Unlock()
 	closeDescriptor(descriptor)
-	return child, nil
+	return child
 }
 
 // findPredecessor returns the node of a removed file whose identity equals found, or nil. That is possible on NFS 4.0,

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
@@ -119,6 +120,9 @@ func (fs *fileSystem) discardOvertakenAttributes(target *node) {
 		fs.mutex.Lock()
 		target.names.changeDeadline = boottime.Now() + conflictTimeout
 		fs.mutex.Unlock()
+		if fs.getLock(lockKey{target, metaSlot}).Mode() == loftlock.CW {
+			return // No reply under this grant has been cacheable.
+		}
 		target.size.mutex.Lock()
 		defer target.size.mutex.Unlock()
 		defer fs.refreshSharedDirectory(target)

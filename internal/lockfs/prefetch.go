@@ -30,7 +30,7 @@ func (fs *fileSystem) prefetchNextFrames(parent *node, name string) {
 // prefetchFiles sends try-locks for the lookups of names in parent, and if willOpen also for reading the files. It stops at
 // a missing name, or if the lock of parent is not cached. The caller has a reference to parent.
 func (fs *fileSystem) prefetchFiles(parent *node, names []string, willOpen bool) (isComplete bool) {
-	pins, isPinned := fs.tryPinLocks(claimMeta(parent, loftlock.PR))
+	pins, isPinned := fs.tryPinLocks(claimMeta(parent, loftlock.CR))
 	if !isPinned {
 		return false
 	}

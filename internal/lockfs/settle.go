@@ -124,7 +124,7 @@ func (t *moveTracker) readSourcePath(directory *node) string {
 	link := directory.getPath() // If the descriptor is closed meanwhile, the result is only a wrong guess.
 	t.fs.mutex.Unlock()
 	// A failure gives an empty path.
-	rootPath, _ := os.Readlink((&node{descriptor: t.fs.source.descriptor}).getPath())
+	rootPath, _ := os.Readlink(getDescriptorPath(t.fs.source.descriptor))
 	fullPath, _ := os.Readlink(link)
 	relativePath, isBelow := strings.CutPrefix(fullPath, strings.TrimSuffix(rootPath, "/")+"/")
 	if !isBelow || strings.HasSuffix(relativePath, " (deleted)") {

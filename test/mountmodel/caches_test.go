@@ -31,6 +31,8 @@ type cacheProbe struct {
 var cacheProbes = []cacheProbe{
 	{"missing-name", openNameProbe, createNewFile},
 	{"attributes", openAttributeProbe, func(directory string) error { return unix.Truncate(directory+"/old", 1) }},
+	{"entry", openEntryProbe, func(directory string) error { return unix.Rename(directory+"/old", directory+"/renamed") }},
+	{"directory-time", openDirectoryTimeProbe, func(directory string) error { return os.WriteFile(directory+"/new", nil, 0o644) }},
 }
 
 // createNewFile restores the modification time of directory, by which the kernel would notice the change.
@@ -56,6 +58,26 @@ func openNameProbe(t *testing.T, directory string) func() (bool, error) {
 			return false, nil
 		}
 		return true, err
+	}
+}
+
+func openEntryProbe(t *testing.T, directory string) func() (bool, error) {
+	descriptor := openDescriptor(t, directory, unix.O_PATH)
+	return func() (bool, error) {
+		err := unix.Fstatat(descriptor, "old", new(unix.Stat_t), 0)
+		if errors.Is(err, unix.ENOENT) {
+			return true, nil
+		}
+		return false, err
+	}
+}
+
+func openDirectoryTimeProbe(t *testing.T, directory string) func() (bool, error) {
+	descriptor := openDescriptor(t, directory, unix.O_PATH)
+	return func() (bool, error) {
+		var stat unix.Stat_t
+		err := unix.Fstat(descriptor, &stat)
+		return stat.Mtim.Sec > 1, err
 	}
 }
 

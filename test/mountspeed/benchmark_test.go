@@ -88,12 +88,16 @@ func runRow(b *testing.B, row workload, isWarm bool) {
 	for b.Loop() {
 		for target := range c.rootsByTarget {
 			paths := c.prepareRun(b, row, target, isWarm)
-			requestCount, operationCount := sumCounts(c.mounts.countRequests()), c.mounts.countLockOperations(b)
+			requestCounts, operationCount := c.mounts.countRequests(), c.mounts.countLockOperations(b)
 			startTime := time.Now()
 			requireNoError(b, row.run(paths))
 			measurements := map[string]float64{target + "-ms": time.Since(startTime).Seconds() * 1000}
 			if target == "mount" {
-				measurements["requests"] = float64(sumCounts(c.mounts.countRequests()) - requestCount)
+				currentCounts := c.mounts.countRequests()
+				measurements["requests"] = float64(sumCounts(currentCounts) - sumCounts(requestCounts))
+				if *showCostsFlag {
+					b.Log(costs(currentCounts).subtract(requestCounts))
+				}
 				measurements["lock-ops"] = float64(c.mounts.countLockOperations(b) - operationCount)
 			}
 			for unit, value := range measurements {

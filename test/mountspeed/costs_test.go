@@ -20,7 +20,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
 
-var showCostsFlag = flag.Bool("show-costs", false, "with -v, print the costs of one run of each call instead of checking them")
+var showCostsFlag = flag.Bool("show-costs", false, "with -v, print the costs of one run of each call instead of checking them, and a benchmark's requests")
 
 // costs maps a type of FUSE request, sourceCalls or lockOperations to its count.
 type costs map[string]int

@@ -26,6 +26,7 @@ const (
 	OpcodeLookup      Opcode = 1
 	OpcodeForget      Opcode = 2
 	OpcodeSetAttr     Opcode = 4
+	OpcodeMkdir       Opcode = 9
 	OpcodeUnlink      Opcode = 10
 	OpcodeRmdir       Opcode = 11
 	OpcodeRename      Opcode = 12
