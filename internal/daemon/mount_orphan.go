@@ -39,8 +39,8 @@ func (m *mount) checkEnd() {
 		}
 	}
 	if !m.isCacheEmpty {
-		// Until then the kernel answers from its caches.
-		time.AfterFunc(mountlink.MaxCacheTimeout+mountlink.CacheTimeoutMargin, func() {
+		go func(record mountlink.ChangeRecord) {
+			time.Sleep(record.ReadCacheTimeout()) // Until then the kernel answers from its caches.
 			if m.device != nil {
 				<-m.device.pagesDropped
 			}
@@ -48,7 +48,7 @@ func (m *mount) checkEnd() {
 				m.isCacheEmpty = true
 				m.releaseUnclaimedLocks()
 			})
-		})
+		}(m.changeRecord)
 	}
 	if m.device != nil {
 		m.device.takeOver()

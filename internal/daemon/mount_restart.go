@@ -72,13 +72,14 @@ const maxSearchFailureCount = 10
 
 // killMountUsers kills the processes that have a file of the exited mount open or mapped, and their descendants.
 func (d *Daemon) killMountUsers(mount registry.Process, listUsers func(device uint64) ([]int32, error)) error {
-	finished := make(chan error, 1)
-	ctx, cancel := context.WithTimeout(d.ctx, searchTimeoutFactor*d.config.FailureTimeout+mountlink.MaxCacheTimeout)
+	finished, device := make(chan error, 1), d.listInheritedDevices(mount.PID)[0]
+	cacheTimeout := device.ChangeRecord.ReadCacheTimeout()
+	ctx, cancel := context.WithTimeout(d.ctx, searchTimeoutFactor*d.config.FailureTimeout+cacheTimeout)
 	defer cancel()
 	go func() { // Not in d.goroutines: a search of /proc can block on an unrelated file system.
-		time.Sleep(mountlink.MaxCacheTimeout + mountlink.CacheTimeoutMargin) // Until then the kernel answers from its caches.
+		time.Sleep(cacheTimeout) // Until then the kernel answers from its caches.
 		for startTime, failureCount := time.Now(), 0; ctx.Err() == nil; time.Sleep(replayPollInterval) {
-			pids, err := listUsers(d.listInheritedDevices(mount.PID)[0].Number)
+			pids, err := listUsers(device.Number)
 			if err != nil || ctx.Err() != nil { // A process may have exited during the search.
 				if failureCount++; err != nil && failureCount >= maxSearchFailureCount && time.Since(startTime) > d.config.FailureTimeout {
 					finished <- err

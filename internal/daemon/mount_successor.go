@@ -32,7 +32,8 @@ func (m *mount) setSuccessor(link *mountlink.Conn) error {
 		return err
 	}
 	m.device.release()
-	m.device, m.pid, m.changeRecord = device, peer.Pid, mountlink.ChangeRecord{}
+	// Until the successor names its own record, one without a path shows changes and the longest timeout.
+	m.device, m.pid, m.changeRecord = device, peer.Pid, mountlink.ChangeRecord{CacheOffset: m.changeRecord.CacheOffset}
 	_ = d.recordDevices() // With the previous PID, the next daemon needs a fence in place of an eviction.
 	successor := registry.NewPeer(peer.Uid)
 	for _, session := range m.sessions {

@@ -44,7 +44,7 @@ func (fs *fileSystem) reportAttributes(target *node, isLocked bool, out *fuse.At
 	fs.mutex.Lock()
 	target.cache.hasAttributes = [...]bool{metaSlot: true, writeSlot: target.isRegular()}
 	fs.mutex.Unlock()
-	return fs.getCacheTimeout(), nil
+	return fs.getAttributeTimeout(target, out), nil
 }
 
 // readReportedAttributes fills out for a reply, and needs the size's mutex.

@@ -24,6 +24,8 @@ type creation struct {
 	isNew      bool
 	child      *node
 	opened     *handle
+	// parentGrant is the sequence number of the parent's lock in EX under which the file was created, or zero.
+	parentGrant uint64
 }
 
 // claimRestartedCreation is reentrant, since the lookup retains its pin for the CREATE.
@@ -53,7 +55,7 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 		if err := fs.finishOpen(c.from, c.opened, in.Flags, &out.OpenOut); err != nil {
 			return err
 		}
-		if err = fs.reportEntry(c.entryName, c.child, false, &out.EntryOut); err != nil {
+		if err = c.reportFile(&out.EntryOut); err != nil {
 			fs.releaseHandle(out.Fh)
 			return err
 		}
@@ -67,16 +69,8 @@ func (c *creation) openFile() (err error) {
 	if state := c.call.getState(); !state.restart.isCreation || !state.restart.isLastName(c.entryName) {
 		required = fs.claimDirectory(c.parent, names.Change)
 	}
-	findOrCreate := func() (err error) {
-		// On NFS, only the open lock keeps the file once the directory's lock is free.
-		if err = c.findOrCreateFile(required.isShared()); err == nil && fs.source.isNFS {
-			c.opened, err = fs.startOpen(c.from, c.child, c.in.Flags)
-		}
-		return err
-	}
-	if err = fs.withLocks(c.from, findOrCreate, required); errors.Is(err, errNeedsExclusion) {
-		required = claimMeta(c.parent, loftlock.EX)
-		err = fs.withLocks(c.from, findOrCreate, required)
+	if err = c.runWithParent(required); errors.Is(err, errNeedsExclusion) {
+		err = c.runWithParent(claimMeta(c.parent, loftlock.EX))
 	}
 	if err == nil && c.opened == nil {
 		c.opened, err = fs.startOpen(c.from, c.child, c.in.Flags)
@@ -88,6 +82,46 @@ func (c *creation) openFile() (err error) {
 		return err
 	}
 	return fs.truncateOnOpen(c.from, c.child)
+}
+
+// runWithParent runs findOrCreateFile under required, which is the meta lock of the directory.
+func (c *creation) runWithParent(required claim) error {
+	pin, err := c.fs.pinLock(c.from, required)
+	if err != nil {
+		return err
+	}
+	defer pin.Unpin()
+	if err = c.findOrCreateFile(required.isShared()); c.isNew && !required.isShared() {
+		c.parentGrant = pin.Sequence()
+	}
+	if err == nil && c.fs.source.isNFS { // Only the open lock keeps the file once the directory's lock is free.
+		c.opened, err = c.fs.startOpen(c.from, c.child, c.in.Flags)
+	}
+	return err
+}
+
+// reportFile lets the kernel cache a new file that no other node has been able to see.
+func (c *creation) reportFile(out *fuse.EntryOut) error {
+	fs, child := c.fs, c.child
+	if c.parentGrant == 0 || c.in.NodeId != c.parent.id {
+		return fs.reportEntry(c.entryName, child, false, out)
+	}
+	isCacheable := fs.entries.prepareLookup(c.parent, child)
+	pins, isPinned := fs.tryPinLocks(claimMeta(c.parent, loftlock.EX), claimMeta(child, loftlock.PR), claimData(child, loftlock.EX))
+	defer pins.unpinAll()
+	var stat unix.Statx_t // A local call can have renamed the file through an alias of the directory.
+	if !isPinned || pins[0].Sequence() != c.parentGrant ||
+		readStatWithFlags(c.parent.descriptor, c.name, fs.source.getStatFlags(), &stat) != nil || stat.Ino != child.inode {
+		return fs.reportEntry(c.entryName, child, false, out)
+	}
+	fs.mutex.Lock()
+	child.sizeBarrier.unsubscribedGrant = pins[2].Sequence()
+	fs.mutex.Unlock()
+	err := fs.reportEntry(c.entryName, child, true, out)
+	if err == nil && isCacheable {
+		out.SetEntryTimeout(fs.entries.cacheEntry(&c.in.InHeader, c.entryName, child, out.AttrTimeout()))
+	}
+	return err
 }
 
 // findOrCreateFile needs the meta lock of the directory.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
@@ -127,9 +128,9 @@ func (c *entryCache) prepareLookup(parent, child *node) (isCacheable bool) {
 	return true
 }
 
-// cacheEntry returns how long the kernel may cache that name is child.
+// cacheEntry returns how long the kernel may cache that name is child, whose attributes have attributeTimeout.
 // The caller has pinned the meta lock of the parent, and has counted the lookup, so that no FORGET erases the record.
-func (c *entryCache) cacheEntry(from caller, name entryName, child *node) time.Duration {
+func (c *entryCache) cacheEntry(header *fuse.InHeader, name entryName, child *node, attributeTimeout time.Duration) time.Duration {
 	pin, isPinned := c.fs.tryPin(claimName(child, loftlock.PR))
 	if !isPinned {
 		return 0
@@ -139,9 +140,13 @@ func (c *entryCache) cacheEntry(from caller, name entryName, child *node) time.D
 	if !c.canInvalidate(child) {
 		maxTimeout = shortEntryTimeout
 	}
-	timeout := min(c.fs.getCacheTimeout(), maxTimeout)
+	timeout := c.fs.getCacheTimeout(maxTimeout)
 	c.fs.mutex.Lock()
 	defer c.fs.mutex.Unlock()
+	// A change in the directory can make a revocation wait for the expiry.
+	if attributeTimeout > mountlink.MaxCacheTimeout && c.canExpire.Load() && name.parent.cache.conflictDeadlines[metaSlot] == 0 {
+		timeout, maxTimeout = attributeTimeout, attributeTimeout
+	}
 	if isEntryContended(name.parent, child) {
 		return 0
 	}
@@ -156,7 +161,7 @@ func (c *entryCache) cacheEntry(from caller, name entryName, child *node) time.D
 		names.entries = append(names.entries, added)
 	}
 	names.extendDeadline(maxTimeout)
-	c.addPendingEntry(from, name.parent, child, &names.entryExpiry, maxTimeout)
+	c.addPendingEntry(header, child, &names.entryExpiry, maxTimeout)
 	return timeout
 }
 
@@ -183,7 +188,7 @@ func (c *entryCache) markConflict(target *node) (hasEntries bool) {
 }
 
 // invalidateEntries returns once the kernel no longer uses the entries of target without a lookup. Without a conflict
-// nobody waits, and they are left to expire.
+// nobody waits, and those with the ordinary timeout are left to expire.
 //
 // A notification needs the kernel's lock of the directory, which a local unlink or rename holds while it waits for a
 // name lock. That request gives way through newYieldingContext. If it cannot, the entries' expiry ends the wait.
@@ -194,12 +199,13 @@ func (c *entryCache) invalidateEntries(target *node) {
 	fs.mutex.Lock()
 	hasEntries, entries, replies := target.names.hasEntries(), target.names.entries, slices.Clone(target.names.replies)
 	target.names.entries, target.names.cancelWait = nil, cancel
-	isConflict := target.cache.hasRecentConflict(nameSlot)
+	mustNotify := target.cache.hasRecentConflict(nameSlot) ||
+		time.Until(target.names.deadline) > mountlink.MaxCacheTimeout+mountlink.CacheTimeoutMargin
 	fs.mutex.Unlock()
 	if !hasEntries {
 		return
 	}
-	if isConflict && c.canInvalidate(target) {
+	if mustNotify && c.canInvalidate(target) {
 		go func() {
 			notify := fs.kernel.InvalidateEntry
 			// The name may stay. A dropped entry appears as deleted to its users, and loses the mounts on it.

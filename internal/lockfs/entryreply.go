@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
@@ -46,19 +48,19 @@ func (p *pendingEntry) isProcessed() bool {
 	}
 }
 
-// addPendingEntry precedes the reply that lets from cache child in parent for timeout. It needs the mutex.
-func (c *entryCache) addPendingEntry(from caller, parent, child *node, expiry *entryExpiry, timeout time.Duration) {
+// addPendingEntry precedes the reply to header that lets the kernel cache child for timeout. It needs the mutex.
+func (c *entryCache) addPendingEntry(header *fuse.InHeader, child *node, expiry *entryExpiry, timeout time.Duration) {
 	pending := &pendingEntry{
-		request: fusedev.Summary{Opcode: fusedev.OpcodeLookup, NodeID: parent.id, ThreadID: from.threadID},
+		request: fusedev.Summary{Opcode: fusedev.Opcode(header.Opcode), NodeID: header.NodeId, ThreadID: header.Pid},
 		child:   child, expiry: expiry, timeout: timeout, processed: make(chan struct{}),
 	}
 	pending.timer = time.AfterFunc(mountlink.CacheTimeoutMargin, func() { c.watchReceiver(pending) })
-	expiry.replies = append(expiry.replies, entryReply{from.threadID, pending})
+	expiry.replies = append(expiry.replies, entryReply{header.Pid, pending})
 	if c.pendingEntries == nil {
 		c.pendingEntries = map[uint32]*pendingEntry{}
 	}
-	if from.threadID != 0 { // Threads outside this PID namespace cannot be told apart.
-		c.pendingEntries[from.threadID] = pending
+	if header.Pid != 0 { // Threads outside this PID namespace cannot be told apart.
+		c.pendingEntries[header.Pid] = pending
 	}
 }
 

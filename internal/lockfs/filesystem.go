@@ -77,8 +77,6 @@ type fileSystem struct {
 	hadBackingDevice bool
 	mountpoint       string
 	otherMounts      otherMounts
-	// cacheDeadline is the boot time at which all attributes that the kernel has got so far have expired.
-	cacheDeadline atomic.Int64
 	// blockingCallCount is the number of threads that wait for the kernel, which may itself wait for this process.
 	blockingCallCount atomic.Int64
 	// ownThreads has the IDs of the threads that are in runOwnRequests.

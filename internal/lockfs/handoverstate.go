@@ -36,6 +36,7 @@ type mountState struct {
 	Incarnation                           uint64
 	StaleDevice                           uint64
 	InitRequest                           fusedev.Request
+	CacheTimeout                          time.Duration
 	// Requests have been read from the device, and not begun.
 	Requests []fusedev.Request
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
@@ -16,6 +17,8 @@ import (
 const (
 	// conflictTimeout is how long after a conflict the kernel is not given what is expensive to invalidate.
 	conflictTimeout = 2 * time.Second
+	// stableFileAge is the time since its last change after which a file gets mountlink.LongCacheTimeout.
+	stableFileAge = 10 * time.Second
 	// notifyRetryInterval separates notifications for an inode that the kernel is creating or evicting.
 	notifyRetryInterval = 200 * time.Microsecond
 	// attributesOnly is the offset of a notification that keeps the pages.
@@ -61,11 +64,34 @@ func (c *kernelCache) hasRecentConflict(index slot) bool {
 	return c.conflictDeadlines[index] != 0 && boottime.Now() < c.conflictDeadlines[index]
 }
 
-// getCacheTimeout returns how long the kernel may use what it is told under a lock: never past the lease.
-func (fs *fileSystem) getCacheTimeout() time.Duration {
+// getCacheTimeout returns how long the kernel may use what it is told under a lock: maxTimeout, but never past the lease.
+func (fs *fileSystem) getCacheTimeout(maxTimeout time.Duration) time.Duration {
 	remaining, _ := fs.client.Lease()
-	fs.cacheDeadline.Store(int64(boottime.Now() + mountlink.MaxCacheTimeout + mountlink.CacheTimeoutMargin))
-	return max(min(remaining-mountlink.CacheTimeoutMargin, mountlink.MaxCacheTimeout), 0)
+	timeout := max(min(remaining-mountlink.CacheTimeoutMargin, maxTimeout), 0)
+	fs.extendCacheDeadline(timeout)
+	return timeout
+}
+
+// extendCacheDeadline precedes a reply with timeout. If the mount ends, the daemon keeps its locks until that deadline.
+func (fs *fileSystem) extendCacheDeadline(timeout time.Duration) {
+	stored, negated := fs.advisory.record.negatedCacheDeadline, -int64(boottime.Now()+timeout)
+	for previous := stored.Load(); negated < previous && !stored.CompareAndSwap(previous, negated); {
+		previous = stored.Load()
+	}
+}
+
+// getRemainingCacheTime returns the time until all replies have expired, without mountlink.CacheTimeoutMargin.
+func (fs *fileSystem) getRemainingCacheTime() time.Duration {
+	return time.Duration(-fs.advisory.record.negatedCacheDeadline.Load()) - boottime.Now()
+}
+
+// getAttributeTimeout returns the timeout for attributes, which are those of target. It is long for a file that is unlikely to
+// change. A directory's stays short, and so ends every path walk soon after the mount has failed.
+func (fs *fileSystem) getAttributeTimeout(target *node, attributes *fuse.Attr) time.Duration {
+	if target.isDirectory() || fs.advisory.record.changes.CacheOffset == 0 || time.Since(attributes.ChangeTime()) < stableFileAge {
+		return fs.getCacheTimeout(mountlink.MaxCacheTimeout)
+	}
+	return fs.getCacheTimeout(mountlink.LongCacheTimeout)
 }
 
 // runBlockingCall runs a system call that may wait uninterruptibly for a reply of this process.
@@ -84,7 +110,7 @@ func (fs *fileSystem) invalidateAttributes(key lockKey) {
 	}
 	err := fs.notifyKernel(key.node, func() error { return fs.kernel.InvalidateInode(key.node.id, attributesOnly, 0) })
 	// After an abort of the connection, the kernel keeps its caches for the files that are in use.
-	for err != nil && boottime.Now() < time.Duration(fs.cacheDeadline.Load()) && !fs.isFileSystemFreed() {
+	for err != nil && fs.getRemainingCacheTime() > -mountlink.CacheTimeoutMargin && !fs.isFileSystemFreed() {
 		time.Sleep(mountlink.CacheTimeoutMargin)
 	}
 	fs.mutex.Lock()

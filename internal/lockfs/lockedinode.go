@@ -12,6 +12,9 @@ import (
 const (
 	// minRetainedInodeLimit is the lowest limit of the descriptors of retainLockedInode.
 	minRetainedInodeLimit = 256
+	// A removal does not wait for its query if the file has at most maxDeferredBlockCount blocks of 512 bytes, and fewer than
+	// maxDeferredInodeCount inodes are retained.
+	maxDeferredBlockCount, maxDeferredInodeCount = 128, minRetainedInodeLimit / 4
 	// removalQueryTimeout bounds the delay of a removal by a silent master.
 	removalQueryTimeout = 100 * time.Millisecond
 	// The intervals between the queries for the end of a removed file's locks.
@@ -29,8 +32,18 @@ func (fs *fileSystem) retainLockedInode(victim *node) {
 		fs.countRetainedInodes() >= max(minRetainedInodeLimit, fs.maxDescriptorCount/2) {
 		return
 	}
-	// A descriptor that outlasts the request would keep the space of an unlocked file from the caller's next write.
 	target := fs.getResource(flockFamily, victim, loftlock.Write)
+	// A descriptor that outlasts the request would keep the space of an unlocked file from the caller's next write.
+	if (stat.Blocks > maxDeferredBlockCount || fs.countRetainedInodes() >= maxDeferredInodeCount) && fs.isKnownUnlocked(target) {
+		return
+	}
+	if descriptor, err := unix.FcntlInt(uintptr(victim.descriptor), unix.F_DUPFD_CLOEXEC, 0); err == nil {
+		fs.closeAfterUnlock(descriptor, target)
+	}
+}
+
+// isKnownUnlocked waits up to removalQueryTimeout for the holders of target.
+func (fs *fileSystem) isKnownUnlocked(target loftlock.Resource) bool {
 	ctx, cancel := context.WithTimeout(fs.lifetime, removalQueryTimeout)
 	defer cancel()
 	isUnlocked := make(chan bool, 1)
@@ -40,13 +53,9 @@ func (fs *fileSystem) retainLockedInode(victim *node) {
 	}()
 	select {
 	case result := <-isUnlocked:
-		if result {
-			return
-		}
+		return result
 	case <-ctx.Done():
-	}
-	if descriptor, err := unix.FcntlInt(uintptr(victim.descriptor), unix.F_DUPFD_CLOEXEC, 0); err == nil {
-		fs.closeAfterUnlock(descriptor, target)
+		return false
 	}
 }
 
@@ -62,11 +71,11 @@ func (fs *fileSystem) closeAfterUnlock(descriptor int, target loftlock.Resource)
 	defer fs.mutex.Unlock()
 	fs.retainedInodes[descriptor] = target
 	go func() {
-		for interval := minRetentionInterval; sleepContext(fs.lifetime, interval) == nil; {
+		for interval := time.Duration(0); sleepContext(fs.lifetime, interval) == nil; {
 			if holders, _ := fs.listHolders(fs.lifetime, target); len(holders) == 0 { // It fails if the mount stops.
 				break
 			}
-			interval = min(2*interval, max(maxRetentionInterval, time.Duration(fs.countRetainedInodes())*retentionQueryInterval))
+			interval = min(max(2*interval, minRetentionInterval), max(maxRetentionInterval, time.Duration(fs.countRetainedInodes())*retentionQueryInterval))
 		}
 		fs.mutex.Lock()
 		delete(fs.retainedInodes, descriptor)

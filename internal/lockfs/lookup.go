@@ -73,7 +73,7 @@ func (fs *fileSystem) Lookup(
 			return err
 		}
 		defer pins.unpinAll()
-		if l.isMissing && !l.isShared && header.NodeId == parent.id && fs.missing.cacheName(l.from, l.entryName, out) {
+		if l.isMissing && !l.isShared && header.NodeId == parent.id && fs.missing.cacheName(header, l.entryName, out) {
 			return nil
 		}
 		return err
@@ -139,7 +139,7 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 	}
 	fs.delayEntryReply(l.from, child, out)
 	if isCacheable {
-		out.SetEntryTimeout(fs.entries.cacheEntry(l.from, l.entryName, child))
+		out.SetEntryTimeout(fs.entries.cacheEntry(l.header, l.entryName, child, out.AttrTimeout()))
 	}
 	return nil
 }

@@ -46,7 +46,9 @@ type lockRecord struct {
 	freeIndexes []int
 	// negatedChangeCount is at changes, in the slot of an inode. A reader that takes it for one finds no such file.
 	negatedChangeCount *atomic.Int64
-	changes            mountlink.ChangeRecord
+	// negatedCacheDeadline is in the next slot. All replies have expired at that boot time.
+	negatedCacheDeadline *atomic.Int64
+	changes              mountlink.ChangeRecord
 }
 
 func (r *lockRecord) writeNumber(index int, number uint64) error {
@@ -102,15 +104,26 @@ func (fs *fileSystem) openLockRecords(incarnation uint64) (err error) {
 	}
 	// The lock shows that the mount runs, as it does after a lazy unmount while files are open.
 	return errors.Join(unix.Flock(int(fs.advisory.record.file.Fd()), unix.LOCK_EX),
-		fs.advisory.record.writeNumber(incarnationIndex, incarnation), fs.advisory.record.addChangeCount())
+		fs.advisory.record.writeNumber(incarnationIndex, incarnation), fs.advisory.record.mapSharedNumbers())
 }
 
-func (r *lockRecord) addChangeCount() error {
-	index, err := r.addInode(0)
-	if err == nil {
-		r.changes, r.negatedChangeCount, err = mountlink.MapChangeRecord(r.file, int64(index)*recordNumberBytes)
+func (r *lockRecord) mapSharedNumbers() (err error) {
+	var cache mountlink.ChangeRecord
+	if r.changes, r.negatedChangeCount, err = r.mapNumber(); err == nil {
+		cache, r.negatedCacheDeadline, err = r.mapNumber()
+	}
+	if os.Geteuid() == 0 { // The daemon may ignore the record of another user, whose mount has no long timeouts.
+		r.changes.CacheOffset = cache.Offset
 	}
 	return err
+}
+
+func (r *lockRecord) mapNumber() (mountlink.ChangeRecord, *atomic.Int64, error) {
+	index, err := r.addInode(0)
+	if err != nil {
+		return mountlink.ChangeRecord{}, nil, err
+	}
+	return mountlink.MapChangeRecord(r.file, int64(index)*recordNumberBytes)
 }
 
 func (fs *fileSystem) queryIncarnation(ctx context.Context) (uint64, error) {

@@ -68,16 +68,16 @@ type missingNames struct {
 }
 
 // cacheName reports whether it has made out a cacheable negative entry. The caller has pinned the meta lock of the parent.
-func (c *missingNameCache) cacheName(from caller, name entryName, out *fuse.EntryOut) (isCached bool) {
+func (c *missingNameCache) cacheName(header *fuse.InHeader, name entryName, out *fuse.EntryOut) (isCached bool) {
 	fs, directory := c.fs, name.parent
-	if !c.canExpire.Load() || from.threadID == 0 || fs.moves.isOwnThread(from.threadID) {
+	if !c.canExpire.Load() || header.Pid == 0 || fs.moves.isOwnThread(header.Pid) {
 		return false
 	}
 	fs.mutex.Lock()
 	isCacheable := c.hasRoom(directory) && !directory.cache.hasRecentConflict(metaSlot) &&
 		boottime.Now() > directory.names.changeDeadline
 	fs.mutex.Unlock()
-	if !isCacheable || mayCreateName(from.threadID) {
+	if !isCacheable || mayCreateName(header.Pid) {
 		return false
 	}
 	pin, isPinned := fs.tryPin(claimMeta(directory, loftlock.PR)) // It fails during a revocation.
@@ -85,7 +85,7 @@ func (c *missingNameCache) cacheName(from caller, name entryName, out *fuse.Entr
 		return false
 	}
 	defer pin.Unpin()
-	timeout := min(fs.getCacheTimeout(), missingNameTimeout)
+	timeout := fs.getCacheTimeout(missingNameTimeout)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if !c.hasRoom(directory) {
@@ -93,7 +93,7 @@ func (c *missingNameCache) cacheName(from caller, name entryName, out *fuse.Entr
 	}
 	record := c.addNames(directory, name.name)
 	record.extendDeadline(timeout)
-	fs.entries.addPendingEntry(from, directory, directory, &record.entryExpiry, timeout)
+	fs.entries.addPendingEntry(header, directory, &record.entryExpiry, timeout)
 	*out = fuse.EntryOut{}
 	out.SetEntryTimeout(timeout)
 	return true

@@ -36,7 +36,7 @@ func (c *ownChange) markHandled() {
 func (c *ownChange) isComplete() bool {
 	select {
 	case <-c.handled:
-		return c.isProcessed.Load() || time.Since(c.handledTime) > mountlink.MaxCacheTimeout
+		return c.isProcessed.Load() || time.Since(c.handledTime) > mountlink.LongCacheTimeout
 	default:
 		return false
 	}
@@ -67,7 +67,7 @@ func (c *ownChange) waitForKernel(from caller, target *node) error {
 		if err := from.waitForChannel(c.fs.lifetime, c.handled); err != nil {
 			return err
 		}
-		ctx, cancel := context.WithDeadline(c.fs.lifetime, c.handledTime.Add(mountlink.MaxCacheTimeout))
+		ctx, cancel := context.WithDeadline(c.fs.lifetime, c.handledTime.Add(mountlink.LongCacheTimeout))
 		defer cancel()
 		c.fs.entries.waitForReplies(ctx, []entryReply{{threadID: c.threadID}},
 			fusedev.OpcodeUnlink, fusedev.OpcodeRmdir, fusedev.OpcodeRename, fusedev.OpcodeRename2)

@@ -30,6 +30,7 @@ func (f *frozenMount) saveTables() error {
 	state.SourceDevice, state.FileSystemType = fs.source.device, fs.source.fileSystemType
 	state.PathInFileSystem = fs.source.pathInFileSystem
 	state.InitRequest, state.LastSessionID = fs.initRequest, fs.daemon.lastSessionID
+	state.CacheTimeout = fs.getRemainingCacheTime()
 	s.saveAdvisoryLocks()
 
 	fs.mutex.Lock()

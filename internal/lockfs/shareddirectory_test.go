@@ -67,7 +67,7 @@ func testVisibleChanges(f *fixture) {
 			isListed := slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == name[1:] })
 			if string(content) != expected || errors.Is(readErr, unix.ENOENT) != (expected == "") || isListed != (expected != "") ||
 				actual.Mtim.Nano() < before.Mtim.Nano() {
-				return fmt.Errorf("%s has content %q, error %v and isListed %v: expected %q; its directory has time %v: expected at least %v",
+				return fmt.Errorf("%s has content %q, error %w and isListed %v: expected %q; its directory has time %v: expected at least %v",
 					name, content, readErr, isListed, expected, actual.Mtim, before.Mtim)
 			}
 			return errors.Join(statErr, listErr)

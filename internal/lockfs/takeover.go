@@ -96,6 +96,7 @@ func (fs *fileSystem) takeOverMount(previous *predecessor) (err error) {
 	if err := fs.openLockRecords(previous.state.Incarnation); err != nil {
 		return err
 	}
+	fs.extendCacheDeadline(max(previous.state.CacheTimeout, mountlink.MaxCacheTimeout)) // It covers the predecessor's replies.
 	restorer := &tableRestorer{previous, fs, map[uint64]*node{}, map[uint64]*session{}}
 	for _, step := range []func() error{
 		restorer.restoreSource, restorer.restoreSessions, restorer.restoreDevice, restorer.restoreTables,
@@ -196,7 +197,6 @@ func (r *tableRestorer) startServing() {
 	for index, target := range r.state.RetainedInodes {
 		fs.closeAfterUnlock(r.getDescriptor(index), target)
 	}
-	fs.getCacheTimeout() // It records the deadline of the predecessor's replies.
 	fs.gate.open()
 	if !r.isComparable {
 		go fs.gate.runTask(func() { _ = fs.newSourceComparison().registerMount(fs.lifetime) }) // It fails if the mount stops.

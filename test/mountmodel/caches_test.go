@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -26,13 +28,35 @@ type cacheProbe struct {
 	// open returns a function that reports whether the directory shows the effect of change.
 	open   func(t *testing.T, directory string) (isChanged func() (bool, error))
 	change func(directory string) error
+	// needsStableFile says that "old" must have been unchanged for stableFileAge.
+	needsStableFile bool
 }
 
+// stableFileAge is the age from which a mount gives a file long timeouts.
+const stableFileAge = 10 * time.Second
+
 var cacheProbes = []cacheProbe{
-	{"missing-name", openNameProbe, createNewFile},
-	{"attributes", openAttributeProbe, func(directory string) error { return unix.Truncate(directory+"/old", 1) }},
-	{"entry", openEntryProbe, func(directory string) error { return unix.Rename(directory+"/old", directory+"/renamed") }},
-	{"directory-time", openDirectoryTimeProbe, func(directory string) error { return os.WriteFile(directory+"/new", nil, 0o644) }},
+	{"missing-name", openNameProbe, createNewFile, false},
+	{"attributes", openAttributeProbe, extendOldFile, false},
+	{"entry", openEntryProbe, renameOldFile, false},
+	{"directory-time", openDirectoryTimeProbe, func(directory string) error { return os.WriteFile(directory+"/new", nil, 0o644) }, false},
+	{"created-attributes", withCreatedFile(openAttributeProbe), extendOldFile, false},
+	{"created-entry", withCreatedFile(openEntryProbe), renameOldFile, false},
+	{"stable-attributes", openAttributeProbe, extendOldFile, true},
+	{"stable-entry", openEntryProbe, renameOldFile, true},
+}
+
+func extendOldFile(directory string) error { return unix.Truncate(directory+"/old", 1) }
+func renameOldFile(directory string) error {
+	return unix.Rename(directory+"/old", directory+"/renamed")
+}
+
+// withCreatedFile makes the probe examine what the reply to a creation has cached.
+func withCreatedFile(open func(*testing.T, string) func() (bool, error)) func(*testing.T, string) func() (bool, error) {
+	return func(t *testing.T, directory string) func() (bool, error) {
+		requireNoError(t, errors.Join(unix.Unlink(directory+"/old"), os.WriteFile(directory+"/old", nil, 0o644)))
+		return open(t, directory)
+	}
 }
 
 // createNewFile restores the modification time of directory, by which the kernel would notice the change.
@@ -40,9 +64,9 @@ func createNewFile(directory string) error {
 	return errors.Join(unix.Mknod(directory+"/new", unix.S_IFREG|0o644, 0), os.Chtimes(directory, time.Time{}, time.Unix(1, 0)))
 }
 
-func openDescriptor(t *testing.T, path string, flags int) int {
+func openDescriptor(t *testing.T, path string) int {
 	t.Helper()
-	descriptor, err := unix.Open(path, flags|unix.O_CLOEXEC, 0)
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, unix.Close(descriptor)) })
 	return descriptor
@@ -51,7 +75,7 @@ func openDescriptor(t *testing.T, path string, flags int) int {
 // The probes start at a descriptor, so that the expiry of no ancestor hides an outdated result.
 
 func openNameProbe(t *testing.T, directory string) func() (bool, error) {
-	descriptor := openDescriptor(t, directory, unix.O_PATH)
+	descriptor := openDescriptor(t, directory)
 	return func() (bool, error) {
 		err := unix.Fstatat(descriptor, "new", new(unix.Stat_t), 0)
 		if errors.Is(err, unix.ENOENT) {
@@ -62,7 +86,7 @@ func openNameProbe(t *testing.T, directory string) func() (bool, error) {
 }
 
 func openEntryProbe(t *testing.T, directory string) func() (bool, error) {
-	descriptor := openDescriptor(t, directory, unix.O_PATH)
+	descriptor := openDescriptor(t, directory)
 	return func() (bool, error) {
 		err := unix.Fstatat(descriptor, "old", new(unix.Stat_t), 0)
 		if errors.Is(err, unix.ENOENT) {
@@ -73,7 +97,7 @@ func openEntryProbe(t *testing.T, directory string) func() (bool, error) {
 }
 
 func openDirectoryTimeProbe(t *testing.T, directory string) func() (bool, error) {
-	descriptor := openDescriptor(t, directory, unix.O_PATH)
+	descriptor := openDescriptor(t, directory)
 	return func() (bool, error) {
 		var stat unix.Stat_t
 		err := unix.Fstat(descriptor, &stat)
@@ -82,7 +106,7 @@ func openDirectoryTimeProbe(t *testing.T, directory string) func() (bool, error)
 }
 
 func openAttributeProbe(t *testing.T, directory string) func() (bool, error) {
-	descriptor := openDescriptor(t, directory+"/old", unix.O_PATH)
+	descriptor := openDescriptor(t, directory+"/old")
 	return func() (bool, error) {
 		var stat unix.Stat_t
 		err := unix.Fstat(descriptor, &stat)
@@ -90,34 +114,73 @@ func openAttributeProbe(t *testing.T, directory string) func() (bool, error) {
 	}
 }
 
-// createProbedDirectory returns the paths on all nodes of a directory that has had no conflict.
-func (s *mountSet) createProbedDirectory(t *testing.T) (paths [nodeCount]string) {
+func populateProbedDirectory(t *testing.T, parent string) (directory string) {
 	t.Helper()
-	name := rand.Text()
-	directory := filepath.Join(s.sources[0], name)
+	directory = filepath.Join(parent, rand.Text())
 	requireNoError(t, errors.Join(os.Mkdir(directory, 0o755), os.WriteFile(directory+"/old", nil, 0o644),
 		os.Chtimes(directory, time.Time{}, time.Unix(1, 0))))
+	return directory
+}
+
+// directoryPool has directories for the probes that need a stable file. They age while their test waits for its turn.
+type directoryPool struct {
+	directories chan string
+	stableTime  time.Time
+}
+
+func newDirectoryPool(t *testing.T, countPerProbe int) (pool directoryPool) {
+	t.Helper()
+	parent := t.TempDir()
+	pool.directories = make(chan string, countPerProbe*len(cacheProbes))
+	for _, probe := range cacheProbes {
+		for index := 0; probe.needsStableFile && index < countPerProbe; index++ {
+			pool.directories <- populateProbedDirectory(t, parent)
+		}
+	}
+	close(pool.directories)
+	pool.stableTime = time.Now().Add(stableFileAge)
+	return pool
+}
+
+// cachingMounts are the mounts of one test.
+type cachingMounts struct {
+	*mountSet
+	directoryPool
+}
+
+// createProbedDirectory returns the paths on all nodes of a directory that has had no conflict.
+func (s *cachingMounts) createProbedDirectory(t *testing.T, probe cacheProbe) (paths [nodeCount]string) {
+	t.Helper()
+	var directory string
+	if probe.needsStableFile {
+		directory = <-s.directories
+		requireNoError(t, os.Rename(directory, filepath.Join(s.sources[0], filepath.Base(directory))))
+	} else {
+		directory = populateProbedDirectory(t, s.sources[0])
+	}
 	for node := range paths {
-		paths[node] = filepath.Join(s.mountpoints[node], name)
+		paths[node] = filepath.Join(s.mountpoints[node], filepath.Base(directory))
 	}
 	return paths
 }
 
-// fillCache returns once node 1 answers probe without a request.
-func (s *mountSet) fillCache(t *testing.T, probe cacheProbe) (paths [nodeCount]string, isChanged func() (bool, error)) {
+func (s *cachingMounts) readRequestCounts(t *testing.T) string {
 	t.Helper()
-	paths = s.createProbedDirectory(t)
+	buffer := make([]byte, 4096)
+	length, err := unix.Getxattr(s.mountpoints[0], "system.loftlock.requests", buffer)
+	requireNoError(t, err)
+	return string(buffer[:length])
+}
+
+// fillCache returns once node 1 answers probe without a request.
+func (s *cachingMounts) fillCache(t *testing.T, probe cacheProbe) (paths [nodeCount]string, isChanged func() (bool, error)) {
+	t.Helper()
+	paths = s.createProbedDirectory(t, probe)
 	isChanged = probe.open(t, paths[0])
-	readRequestCounts := func() string {
-		buffer := make([]byte, 4096)
-		length, err := unix.Getxattr(s.mountpoints[0], "system.loftlock.requests", buffer)
-		requireNoError(t, err)
-		return string(buffer[:length])
-	}
 	clustertest.WaitUntil(t, "the kernel answers from its cache", func() bool {
-		previousCounts := readRequestCounts()
+		previousCounts := s.readRequestCounts(t)
 		expectProbeResult(t, isChanged, false)
-		return readRequestCounts() == previousCounts
+		return s.readRequestCounts(t) == previousCounts
 	})
 	return paths, isChanged
 }
@@ -129,17 +192,30 @@ func expectProbeResult(t *testing.T, isChanged func() (bool, error), expected bo
 	}
 }
 
-func startCachingMounts(t *testing.T, options localcluster.Options) *mountSet {
+func startCachingMounts(t *testing.T, options localcluster.Options, pool directoryPool) *cachingMounts {
 	t.Helper()
 	t.Parallel()
 	if os.Geteuid() != 0 || *sourcesFlag != "" {
 		t.Skip("the test needs root and a local source")
 	}
-	return startMountsWithOptions(t, noFault, options)
+	defer func() { time.Sleep(time.Until(pool.stableTime)) }()
+	return &cachingMounts{startMountsWithOptions(t, noFault, options), pool}
 }
 
 func TestCacheAfterChange(t *testing.T) {
-	mounts := startCachingMounts(t, localcluster.Options{})
+	mounts := startCachingMounts(t, localcluster.Options{}, newDirectoryPool(t, 4))
+	t.Run("long-timeout", func(t *testing.T) {
+		path := mounts.createProbedDirectory(t, cacheProbe{needsStableFile: true})[0] + "/old"
+		descriptor := openDescriptor(t, filepath.Dir(path))
+		countLookups := func() string { return regexp.MustCompile(`LOOKUP \d+`).FindString(mounts.readRequestCounts(t)) }
+		clustertest.WaitUntil(t, "an entry has outlasted the ordinary timeout", func() bool {
+			requireNoError(t, unix.Stat(path, new(unix.Stat_t)))
+			previousCount := countLookups()
+			time.Sleep(mountlink.MaxCacheTimeout + 2*mountlink.CacheTimeoutMargin)
+			requireNoError(t, unix.Fstatat(descriptor, "old", new(unix.Stat_t), 0))
+			return countLookups() == previousCount
+		})
+	})
 	for _, probe := range cacheProbes {
 		for name, node := range map[string]int{"own-node": 0, "other-node": 1, "after-handover": 1} {
 			t.Run(probe.name+"/"+name, func(t *testing.T) {
@@ -157,16 +233,16 @@ func TestCacheAfterChange(t *testing.T) {
 // Node 1's first replies race with the revocation, and a local creation holds the kernel's lock of the directory.
 func TestCacheBesideReplyInTransit(t *testing.T) {
 	const roundCount, readerCount = 60, 3
-	mounts := startCachingMounts(t, localcluster.Options{})
+	mounts := startCachingMounts(t, localcluster.Options{}, newDirectoryPool(t, roundCount))
 	for _, probe := range cacheProbes {
 		t.Run(probe.name, func(t *testing.T) {
 			for round := range roundCount {
-				paths := mounts.createProbedDirectory(t)
+				paths := mounts.createProbedDirectory(t, probe)
 				requireNoError(t, unix.Stat(paths[1]+"/.", new(unix.Stat_t)))
 				var hasReturned atomic.Bool
 				var calls sync.WaitGroup
+				isChanged := probe.open(t, paths[0])
 				for range readerCount {
-					isChanged := probe.open(t, paths[0])
 					calls.Go(func() {
 						time.Sleep(time.Duration(round) * 10 * time.Microsecond)
 						if err := probeUntilChange(isChanged, &hasReturned); err != nil {
@@ -204,22 +280,25 @@ func probeUntilChange(isChanged func() (bool, error), hasReturned *atomic.Bool) 
 // Each fault ends with the loss of node 1's locks. Its probes may then wait or fail.
 func TestCacheOfFailedMount(t *testing.T) {
 	pauseMount := func(s *mountSet) error { return localcluster.PauseProcess(s.processes[0].command.Process.Pid) }
-	for name, inject := range map[string]func(*mountSet) error{
+	faults := map[string]func(*mountSet) error{
 		"killed":  func(s *mountSet) error { return s.processes[0].command.Process.Signal(syscall.SIGKILL) },
 		"aborted": func(s *mountSet) error { return unix.Unmount(s.mountpoints[0], unix.MNT_FORCE|unix.MNT_DETACH) },
 		"stopped": func(s *mountSet) error { return s.processes[0].command.Process.Signal(syscall.SIGINT) },
 		"frozen":  pauseMount,
 		"fenced":  func(s *mountSet) error { return errors.Join(pauseMount(s), s.cluster.PauseNode(1)) },
-	} {
+	}
+	pool := newDirectoryPool(t, len(faults))
+	t.Parallel()
+	for name, inject := range faults {
 		t.Run(name, func(t *testing.T) {
-			mounts := startCachingMounts(t, localcluster.Options{FenceMethod: "lease"})
+			mounts := startCachingMounts(t, localcluster.Options{FenceMethod: "lease"}, pool)
 			var changes []func() error
 			var probes []func() (bool, error)
 			for _, probe := range cacheProbes {
 				paths, isChanged := mounts.fillCache(t, probe)
 				changes, probes = append(changes, func() error { return probe.change(paths[1]) }), append(probes, isChanged)
 			}
-			requireNoError(t, inject(mounts))
+			requireNoError(t, inject(mounts.mountSet))
 			for _, change := range changes {
 				requireNoError(t, change())
 			}

@@ -29,6 +29,8 @@ const (
 	StatusInterval = time.Second
 	// MaxCacheTimeout is the longest time for which a mount lets the kernel cache an entry or attributes.
 	MaxCacheTimeout = time.Second
+	// LongCacheTimeout replaces it for a file, but not a directory, until the deadline in the mount's ChangeRecord.
+	LongCacheTimeout = 4 * time.Second
 	// CacheTimeoutMargin covers the kernel's rounding of a timeout and the delivery of the reply.
 	CacheTimeoutMargin = 50 * time.Millisecond
 	// MinHangTime is the time without an answer after which a source counts as hung.
