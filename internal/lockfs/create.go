@@ -104,7 +104,7 @@ func (c *creation) runWithParent(required claim) error {
 func (c *creation) reportFile(out *fuse.EntryOut) error {
 	fs, child := c.fs, c.child
 	if c.parentGrant == 0 || c.in.NodeId != c.parent.id {
-		return fs.reportEntry(c.entryName, child, false, out)
+		return fs.reportEntry(c.in.Pid, c.entryName, child, false, out)
 	}
 	isCacheable := fs.entries.prepareLookup(c.parent, child)
 	pins, isPinned := fs.tryPinLocks(claimMeta(c.parent, loftlock.EX), claimMeta(child, loftlock.PR), claimData(child, loftlock.EX))
@@ -112,12 +112,12 @@ func (c *creation) reportFile(out *fuse.EntryOut) error {
 	var stat unix.Statx_t // A local call can have renamed the file through an alias of the directory.
 	if !isPinned || pins[0].Sequence() != c.parentGrant ||
 		readStatWithFlags(c.parent.descriptor, c.name, fs.source.getStatFlags(), &stat) != nil || stat.Ino != child.inode {
-		return fs.reportEntry(c.entryName, child, false, out)
+		return fs.reportEntry(c.in.Pid, c.entryName, child, false, out)
 	}
 	fs.mutex.Lock()
 	child.sizeBarrier.unsubscribedGrant = pins[2].Sequence()
 	fs.mutex.Unlock()
-	err := fs.reportEntry(c.entryName, child, true, out)
+	err := fs.reportEntry(c.in.Pid, c.entryName, child, true, out)
 	if err == nil && isCacheable {
 		out.SetEntryTimeout(fs.entries.cacheEntry(&c.in.InHeader, c.entryName, child, out.AttrTimeout()))
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/names"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 )
 
@@ -33,7 +34,7 @@ type kernelCache struct {
 	hasOutdatedMode atomic.Bool
 	// conflictDeadlines is the boot time until which each lock counts as contended.
 	conflictDeadlines [slotCount]time.Duration
-	readers           attributeReaders
+	gate              names.AttributeGate
 
 	hasPages      bool
 	lastPageRead  time.Time

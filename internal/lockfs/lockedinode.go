@@ -12,8 +12,8 @@ import (
 const (
 	// minRetainedInodeLimit is the lowest limit of the descriptors of retainLockedInode.
 	minRetainedInodeLimit = 256
-	// A removal does not wait for its query if the file has at most maxDeferredBlockCount blocks of 512 bytes, and fewer than
-	// maxDeferredInodeCount inodes are retained.
+	// On a source with ample space, a removal does not wait for its query if the file has at most maxDeferredBlockCount blocks of
+	// 512 bytes, and fewer than maxDeferredInodeCount inodes are retained.
 	maxDeferredBlockCount, maxDeferredInodeCount = 128, minRetainedInodeLimit / 4
 	// removalQueryTimeout bounds the delay of a removal by a silent master.
 	removalQueryTimeout = 100 * time.Millisecond
@@ -34,7 +34,8 @@ func (fs *fileSystem) retainLockedInode(victim *node) {
 	}
 	target := fs.getResource(flockFamily, victim, loftlock.Write)
 	// A descriptor that outlasts the request would keep the space of an unlocked file from the caller's next write.
-	if (stat.Blocks > maxDeferredBlockCount || fs.countRetainedInodes() >= maxDeferredInodeCount) && fs.isKnownUnlocked(target) {
+	isDeferred := fs.monitor.hasAmpleSpace.Load() && stat.Blocks <= maxDeferredBlockCount && fs.countRetainedInodes() < maxDeferredInodeCount
+	if !isDeferred && fs.isKnownUnlocked(target) {
 		return
 	}
 	if descriptor, err := unix.FcntlInt(uintptr(victim.descriptor), unix.F_DUPFD_CLOEXEC, 0); err == nil {

@@ -132,6 +132,9 @@ func (fs *fileSystem) queryIncarnation(ctx context.Context) (uint64, error) {
 		status, err = fs.client.GetNodeStatus(ctx)
 		return err
 	})
+	if err == nil {
+		fs.scans.isRemoteSite.Store(status.Site != "")
+	}
 	return status.Incarnation, err
 }
 

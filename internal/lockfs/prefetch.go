@@ -24,12 +24,12 @@ func (fs *fileSystem) prefetchNextFrames(parent *node, name string) {
 		names = append(names, name)
 		name, _ = getNextFrameName(name)
 	}
-	fs.prefetchFiles(parent, names, true)
+	fs.prefetchFiles(parent, names, true, credentials{})
 }
 
 // prefetchFiles sends try-locks for the lookups of names in parent, and if willOpen also for reading the files. It stops at
-// a missing name, or if the lock of parent is not cached. The caller has a reference to parent.
-func (fs *fileSystem) prefetchFiles(parent *node, names []string, willOpen bool) (isComplete bool) {
+// a missing name, or if the lock of parent is not cached. The caller has a reference to parent, and acts as user.
+func (fs *fileSystem) prefetchFiles(parent *node, names []string, willOpen bool, user credentials) (isComplete bool) {
 	pins, isPinned := fs.tryPinLocks(claimMeta(parent, loftlock.CR))
 	if !isPinned {
 		return false
@@ -52,6 +52,9 @@ func (fs *fileSystem) prefetchFiles(parent *node, names []string, willOpen bool)
 			claims = append(claims, claimName(child, loftlock.PR))
 		}
 		fs.mutex.Unlock()
+		if child.isDirectory() && fs.scans.isRemoteSite.Load() && (user.Uid != 0 || !fs.source.isNFS) {
+			fs.moves.startWatch(child, user) // Its first lookup would wait for that.
+		}
 		if claims = append(claims, claimAttributes(child)...); willOpen && child.isRegular() {
 			claims = append(claims, claimOpen(child, false))
 		}

@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -12,7 +13,8 @@ import (
 )
 
 // The first lookup of a file waits for its locks. If a program visits the files of a directory in order, as `ls -l`, rsync
-// and git do, the mount requests those of the next files meanwhile.
+// and git do, the mount requests those of the next files meanwhile. Outside the primary site that wait is much longer, so there the
+// first lookup requests the locks of a whole directory.
 
 const (
 	// scanTimeout is how long the record of a directory outlasts its last lookup.
@@ -23,6 +25,8 @@ const (
 	maxAllScansEntryCount = 2 * maxScanEntryCount
 	// maxUnlistedScanBytes bounds the size of a directory that is read although no program has listed it.
 	maxUnlistedScanBytes = 64 << 10
+	// maxWholeDirectoryCount bounds the entries of a directory that a remote site prefetches as a whole.
+	maxWholeDirectoryCount = 1024
 	// scanBatchSize is the number of files for which the directory's lock stays pinned.
 	scanBatchSize = 32
 	// scanCacheDivisor keeps the prefetched files from evicting each other.
@@ -31,7 +35,8 @@ const (
 
 // scanPrefetcher finds the scans among the lookups.
 type scanPrefetcher struct {
-	fs *fileSystem
+	fs           *fileSystem
+	isRemoteSite atomic.Bool
 	// mutex guards the fields below and the records. It is not held together with fileSystem.mutex.
 	mutex       sync.Mutex
 	byDirectory map[*node]*directoryScan
@@ -50,6 +55,8 @@ type directoryScan struct {
 	// previousChild is the file of the lookup before the last.
 	previousChild, lastChild *node
 	isRunning                bool
+	// isComplete says that the locks of all entries have been requested.
+	isComplete bool
 }
 
 // observeLookup follows the lookup of child, which has no locks or only prefetched ones. The caller has a reference to the parent.
@@ -60,7 +67,7 @@ func (p *scanPrefetcher) observeLookup(name entryName, child *node, user fuse.Ca
 		scan = &directoryScan{nextAttemptCount: scanorder.SampleCount}
 		p.byDirectory[name.parent] = scan
 	}
-	if scan == nil || scan.lastChild == child {
+	if scan == nil || scan.lastChild == child || scan.isComplete {
 		p.mutex.Unlock()
 		return
 	}
@@ -71,15 +78,16 @@ func (p *scanPrefetcher) observeLookup(name entryName, child *node, user fuse.Ca
 		p.setOrder(scan, nil, 0)
 	}
 	var names []string
+	isWhole := scan.lookupCount == 1 && p.isRemoteSite.Load()
 	mustRecognize := scan.order == nil && scan.lookupCount >= scan.nextAttemptCount
 	if !scan.isRunning && scan.order != nil {
 		names = scan.order.TakeNames(p.fs.maxIdleCount / scanCacheDivisor)
 	}
-	mustRun := !scan.isRunning && (mustRecognize || len(names) > 0)
+	mustRun := !scan.isRunning && (isWhole || mustRecognize || len(names) > 0)
 	scan.isRunning = scan.isRunning || mustRun
 	p.mutex.Unlock()
 	if mustRun {
-		p.fs.startWithReference(name.parent, func() { p.fs.gate.runTask(func() { p.runScan(name.parent, scan, names, user) }) })
+		p.fs.startWithReference(name.parent, func() { p.fs.gate.runTask(func() { p.runScan(name.parent, scan, names, isWhole, user) }) })
 	}
 }
 
@@ -93,35 +101,50 @@ func (p *scanPrefetcher) setOrder(scan *directoryScan, order *scanorder.Scan, en
 	p.entryCount += entryCount
 }
 
-// runScan prefetches names, or first tries to recognize the order if there are none.
-func (p *scanPrefetcher) runScan(directory *node, scan *directoryScan, names []string, caller fuse.Caller) {
+// runScan prefetches names. If there are none, it takes all of directory if isWhole, and otherwise tries to recognize the order.
+func (p *scanPrefetcher) runScan(directory *node, scan *directoryScan, names []string, isWhole bool, caller fuse.Caller) {
 	fs, user := p.fs, credentials{}
 	if fs.source.isNFS {
 		user = fs.readCredentials(caller)
 	}
+	isComplete := false
 	_ = user.run(func() error { // The lookups report any failure.
-		if len(names) == 0 {
+		if isWhole {
+			names = p.listSmallDirectory(directory)
+			isComplete = len(names) > 0
+		} else if len(names) == 0 {
 			names = p.recognizeOrder(directory, scan)
 		}
 		p.mutex.Lock()
 		previous := scan.previousChild
 		p.mutex.Unlock()
 		fs.mutex.Lock()
-		opensFiles := previous.wasOpened
+		opensFiles := isWhole || previous.wasOpened
 		fs.mutex.Unlock()
-		for len(names) > 0 && fs.prefetchFiles(directory, names[:min(len(names), scanBatchSize)], opensFiles) {
+		for len(names) > 0 && fs.prefetchFiles(directory, names[:min(len(names), scanBatchSize)], opensFiles, user) {
 			names = names[min(len(names), scanBatchSize):]
 		}
 		return nil
 	})
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	scan.isRunning = false
+	scan.isRunning, scan.isComplete = false, isComplete && len(names) == 0
 }
 
-// listEntries returns the first entries of directory, as far as it can read them under a cached lock that no other node needs.
+// listSmallDirectory returns the names in directory, or none if they are too many to prefetch.
+func (p *scanPrefetcher) listSmallDirectory(directory *node) (names []string) {
+	maxCount := min(maxWholeDirectoryCount, p.fs.maxIdleCount/scanCacheDivisor)
+	if entries := p.listEntries(directory, maxCount+1); len(entries) <= maxCount {
+		for _, entry := range entries {
+			names = append(names, entry.Name)
+		}
+	}
+	return names
+}
+
+// listEntries returns the first maxCount entries of directory, as far as it can read them under a cached lock that no other node needs.
 // Without the lock, an NFS client could cache a listing from between two changes that leave the same change time.
-func (p *scanPrefetcher) listEntries(directory *node) (entries []scanorder.Entry) {
+func (p *scanPrefetcher) listEntries(directory *node, maxCount int) (entries []scanorder.Entry) {
 	fs, required := p.fs, claimMeta(directory, loftlock.PR)
 	pins, isPinned := fs.tryPinLocks(required)
 	defer pins.unpinAll()
@@ -138,14 +161,14 @@ func (p *scanPrefetcher) listEntries(directory *node) (entries []scanorder.Entry
 		if isRetained {
 			pin.Unpin()
 		}
-		return isRetained && len(entries) < maxScanEntryCount
+		return isRetained && len(entries) < maxCount
 	})
 	return entries
 }
 
 // recognizeOrder returns the first names to prefetch.
 func (p *scanPrefetcher) recognizeOrder(directory *node, scan *directoryScan) (names []string) {
-	entries := p.listEntries(directory)
+	entries := p.listEntries(directory, maxScanEntryCount)
 	p.mutex.Lock()
 	samples := scan.samples
 	p.mutex.Unlock()
@@ -161,12 +184,12 @@ func (p *scanPrefetcher) recognizeOrder(directory *node, scan *directoryScan) (n
 	return order.TakeNames(p.fs.maxIdleCount / scanCacheDivisor)
 }
 
-// isScanning reports whether the lookups in directory follow a recognized order.
+// isScanning reports whether the lookups in directory follow a recognized order, or need no further prefetch.
 func (p *scanPrefetcher) isScanning(directory *node) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	scan := p.byDirectory[directory]
-	return scan != nil && scan.order != nil
+	return scan != nil && (scan.order != nil || scan.isComplete)
 }
 
 // deleteIdleScans applies scanTimeout.

@@ -1,6 +1,7 @@
 package lockfs
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -45,4 +46,31 @@ func TestScanPrefetchesLocks(t *testing.T) {
 	f.check(unix.Unlink(paths[1] + "/" + names[scanorder.SampleCount]))
 	f.expectContent(paths[0]+"/"+predictedName, "changed")
 	f.expectError("stat", unix.Stat(paths[0]+"/"+names[scanorder.SampleCount], new(unix.Stat_t)), unix.ENOENT)
+}
+
+func TestRemoteSitePrefetchesDirectory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{WorkerCount: 1, NodeSettings: map[int]map[string]any{nodeCount: {"site": "cloud"}}})
+	client, paths := clustertest.Dial(t, f.cluster, 1), f.makeDirectory("asset", "first", "changed", "removed")
+	f.makeDirectory("asset/child")
+	countHolders := func(family, name string, kind loftlock.Kind) int {
+		dump, err := f.getLocks(client, f.getResource(family, "asset/"+name, kind))
+		f.check(err)
+		return len(dump.Granted)
+	}
+	f.getStat(paths[0] + "/first")
+	remote := paths[nodeCount-1]
+	f.getStat(remote + "/.") // Its lock is then cached.
+	f.getStat(remote + "/first")
+	clustertest.WaitUntil(t, "only the remote node has locked the other entries", func() bool {
+		return countHolders(inodeFamily, "changed", loftlock.Open) == 1 && countHolders(inodeFamily, "changed", loftlock.Write) == 1 &&
+			countHolders(nameFamily, "removed", loftlock.Meta) == 1 && countHolders(locationFamily, "child", loftlock.Open) == 1
+	})
+	f.writeFile(paths[0]+"/changed", "new")
+	f.check(errors.Join(unix.Unlink(paths[0]+"/removed"), unix.Rename(paths[0]+"/child", paths[0]+"/moved")))
+	f.expectContent(remote+"/changed", "new")
+	f.getStat(remote + "/moved/.")
+	for _, name := range []string{"/removed", "/child"} {
+		f.expectError("stat", unix.Stat(remote+name, new(unix.Stat_t)), unix.ENOENT)
+	}
 }

@@ -26,7 +26,11 @@ type sourceMonitor struct {
 	counterDescriptor  int
 	activeRequestCount atomic.Int64
 	health             atomic.Pointer[mountlink.SourceHealth]
+	// hasAmpleSpace says that the last probe has found ampleFreeBytes and ampleFreeInodeCount.
+	hasAmpleSpace atomic.Bool
 }
+
+const ampleFreeBytes, ampleFreeInodeCount = 1 << 30, 1 << 16
 
 // getCompletion returns how a change to a file system of fileSystemType ends if its caller is killed.
 func getCompletion(fileSystemType string) mountlink.Completion {
@@ -60,8 +64,12 @@ func (fs *fileSystem) monitorSourceHealth() {
 	var health mountlink.SourceHealth
 	result := make(chan error, 1)
 	probeSource := func() {
-		result <- errors.Join(unix.Fstatfs(fs.source.descriptor, new(unix.Statfs_t)),
-			readCurrentStat(fs.source.descriptor, new(unix.Statx_t)))
+		var usage unix.Statfs_t
+		err := unix.Fstatfs(fs.source.descriptor, &usage)
+		// A file system without a limit of inodes reports none.
+		fs.monitor.hasAmpleSpace.Store(int64(usage.Bavail)*usage.Frsize >= ampleFreeBytes &&
+			(usage.Files == 0 || usage.Ffree >= ampleFreeInodeCount))
+		result <- errors.Join(err, readCurrentStat(fs.source.descriptor, new(unix.Statx_t)))
 	}
 	go probeSource()
 	for {
