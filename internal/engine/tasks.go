@@ -72,11 +72,11 @@ func (e *Engine) listForegroundTasks(turns *turnOrder) {
 	if turns.takeTurn(m.CanResumeQueues()) {
 		m.ResumeQueues()
 	}
-	if turns.takeTurn(r.CanReturnResources()) {
-		r.ReturnResources()
+	if turns.takeTurn(r.Delegate.CanReturnResources()) {
+		r.Delegate.ReturnResources()
 	}
-	if turns.takeTurn(m.CanResumeRecalls()) {
-		m.ResumeRecalls()
+	if turns.takeTurn(m.Delegator.CanResumeRecalls()) {
+		m.Delegator.ResumeRecalls()
 	}
 	if turns.takeTurn(m.CanSendClaims()) {
 		m.SendClaims()

@@ -112,22 +112,22 @@ func (m *Master) prepareGroup(
 	if cause = m.checkClaim(cell, groupCopy, owner, acquisition); cause.isPresent {
 		return cause
 	}
-	current := m.findTerm(cell, groupCopy)
+	current := m.Delegator.findTerm(cell, groupCopy)
 	switch {
 	case acquisition.File.Index == resource.SealFileIndex:
 		return m.prepareSeal(cell, groupCopy, owner, acquisition, answer)
 	case acquisition.File.Index == resource.DelegationFileIndex:
-		if !m.canDelegate(cell, groupCopy) && m.Table.FindLock(cell, owner, answer.LockID) == 0 {
+		if !m.Delegator.canDelegate(cell, groupCopy) && m.Table.FindLock(cell, owner, answer.LockID) == 0 {
 			answer.Outcome = peer.OutcomeWouldBlock
 		}
 	case m.isRedirected(cell, groupCopy, acquisition.File):
 		if current != nil && current.FindImported() != nil && groupCopy.flags&isSealed == 0 {
-			return m.awaitImportedDelegates(current) // as the request for the seal would
+			return m.Delegator.awaitImportedDelegates(current) // as the request for the seal would
 		}
 		answer.Outcome = peer.OutcomeRedirected
 	case current != nil && acquisition.Range == nil && !m.isWaiting(cell, owner, answer.LockID):
 		previousLength := m.Cells.Len()
-		cause = m.prepareRequest(cell, current, owner, acquisition, answer)
+		cause = m.Delegator.prepareRequest(cell, current, owner, acquisition, answer)
 		m.chargeCopy(cell, groupCopy, previousLength)
 	}
 	if !cause.isPresent && m.Network.HasSilentMembers() && m.isBlockedBySilentHolder(cell, owner, acquisition, parked) {
@@ -175,7 +175,7 @@ func (m *Master) takeLocks(
 		case resource.SealFileIndex:
 			network.Send(m.Network, owner, peer.Seal{LockAddress: answer.LockAddress, Filter: m.seals[cell]})
 		case resource.DelegationFileIndex:
-			m.addDelegate(cell, groupCopy, lock)
+			m.Delegator.addDelegate(cell, groupCopy, lock)
 		default:
 			m.sendValue(answer.Reference, lock, network.Reply)
 		}
@@ -184,7 +184,7 @@ func (m *Master) takeLocks(
 	}
 	answer.Sequence = m.AdvanceClock(acquisition.Options.CountSequences())
 	answer.OffersDelegation = acquisition.File.Index < resource.MaxFileCount &&
-		m.recordUse(cell, groupCopy, owner, acquisition)
+		m.Delegator.recordUse(cell, groupCopy, owner, acquisition)
 	m.sendAnswer(owner, answer)
 	for _, lockCell := range locks[:acquisition.ItemCount] {
 		if lockCell != 0 {

@@ -149,7 +149,7 @@ func (m *Master) detachCopy(cell arena.Cell) {
 	}
 	m.endTransition(cell, MigrationAborted)
 	m.deleteSeal(cell, groupCopy)
-	m.deleteTerm(cell, groupCopy)
+	m.Delegator.deleteTerm(cell, groupCopy)
 	m.largeGroups.Remove(cell)
 	m.deleteClaim(cell)
 	m.Memory.MasteredCells -= int(groupCopy.CellCount) + group.CountCells()

@@ -6,6 +6,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/delegation"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
@@ -43,7 +44,24 @@ type term struct {
 	heapCells, lockCells int
 }
 
-type delegationState struct {
+// copyHost is what the Delegator needs of the master's copies and parked requests.
+type copyHost interface {
+	GetCopy(cell arena.Cell) *Copy
+	GetReference(groupCopy *Copy) peer.Reference
+	FindActiveCopy(reference peer.Reference) (arena.Cell, *Copy)
+	IsPartial(cell arena.Cell) bool
+	isRedirected(cell arena.Cell, groupCopy *Copy, file resource.File) bool
+	chargeCopy(cell arena.Cell, groupCopy *Copy, previousLength int)
+	listParkedCopies() []arena.Cell
+	wakeParked(keys *[]parkedKey)
+}
+
+// Delegator is the part of a master that delegates resources and recalls them.
+type Delegator struct {
+	*node.Node
+	table  *locktable.Table
+	copies copyHost
+
 	terms     map[arena.Cell]*term // by copy
 	heapCells int
 	// endings holds the delegates that are to return everything, and whose links have lacked credit.
@@ -51,25 +69,33 @@ type delegationState struct {
 	// membersVersion counts the views that may have demoted or promoted a delegate.
 	membersVersion uint32
 
+	// resources is the buffer of the next peer.Delegation.
 	resources peer.DelegatedResources
+}
+
+func newDelegator(host *node.Node, table *locktable.Table, copies copyHost) Delegator {
+	return Delegator{
+		Node: host, table: table, copies: copies,
+		terms: make(map[arena.Cell]*term), endings: network.NewWaitQueue[ending](host.Network),
+	}
 }
 
 // HasDelegates reports whether the copy has a term of delegation.
 func (c *Copy) HasDelegates() bool { return c.flags&hasTerm != 0 }
 
 // CountDelegates returns the number of delegates of a copy.
-func (m *Master) CountDelegates(cell arena.Cell) int {
-	if current := m.findTerm(cell, m.GetCopy(cell)); current != nil {
+func (d *Delegator) CountDelegates(cell arena.Cell) int {
+	if current := d.findTerm(cell, d.copies.GetCopy(cell)); current != nil {
 		return current.CountDelegates()
 	}
 	return 0
 }
 
-func (m *Master) findTerm(cell arena.Cell, groupCopy *Copy) *term {
+func (d *Delegator) findTerm(cell arena.Cell, groupCopy *Copy) *term {
 	if !groupCopy.HasDelegates() {
 		return nil
 	}
-	return m.delegations.terms[cell]
+	return d.terms[cell]
 }
 
 func isDelegable(acquisition *peer.Acquisition, item peer.Item) bool {
@@ -77,7 +103,7 @@ func isDelegable(acquisition *peer.Acquisition, item peer.Item) bool {
 }
 
 // recordUse counts a request for the policy, and reports whether its answer should offer a delegation.
-func (m *Master) recordUse(cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition) bool {
+func (d *Delegator) recordUse(cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition) bool {
 	for _, item := range acquisition.Items[:acquisition.ItemCount] {
 		if !isDelegable(acquisition, item) {
 			if !groupCopy.HasDelegates() {
@@ -86,135 +112,155 @@ func (m *Master) recordUse(cell arena.Cell, groupCopy *Copy, owner view.MemberID
 			return false
 		}
 	}
-	if groupCopy.flags >= writeScoreUnit && m.Random.Uint32()%2 == 0 {
+	if groupCopy.flags >= writeScoreUnit && d.Random.Uint32()%2 == 0 {
 		groupCopy.flags -= writeScoreUnit
 	}
-	return owner != m.Self && m.canDelegate(cell, groupCopy)
+	return owner != d.Self && d.canDelegate(cell, groupCopy)
 }
 
 // canDelegate reports whether a copy takes another delegate or resource.
-func (m *Master) canDelegate(cell arena.Cell, groupCopy *Copy) bool {
-	if current := m.findTerm(cell, groupCopy); current != nil && current.IsEnding || current == nil && m.isWrittenOften(groupCopy) {
+func (d *Delegator) canDelegate(cell arena.Cell, groupCopy *Copy) bool {
+	if current := d.findTerm(cell, groupCopy); current != nil && current.IsEnding || current == nil && d.isWrittenOften(groupCopy) {
 		return false
 	}
-	return !m.Memory.IsUnderPressure() && !m.IsDraining && m.hasDelegationCapacity(groupCopy) && !m.IsPartial(cell) &&
-		store.ToBytes(m.delegations.heapCells) < m.CapBytes/capPerTermBytes
+	return !d.Memory.IsUnderPressure() && !d.IsDraining && d.hasDelegationCapacity(groupCopy) && !d.copies.IsPartial(cell) &&
+		store.ToBytes(d.heapCells) < d.CapBytes/capPerTermBytes
 }
 
-func (m *Master) isWrittenOften(groupCopy *Copy) bool {
-	return groupCopy.flags >= writeScoreUnit && !m.DelegatesEagerly
+func (d *Delegator) isWrittenOften(groupCopy *Copy) bool {
+	return groupCopy.flags >= writeScoreUnit && !d.DelegatesEagerly
 }
 
 // hasDelegationCapacity reports whether a group can take the unregistered locks that all members may grant.
-func (m *Master) hasDelegationCapacity(groupCopy *Copy) bool {
-	return store.ToBytes(int(groupCopy.CellCount)) < m.Memory.Group
+func (d *Delegator) hasDelegationCapacity(groupCopy *Copy) bool {
+	return store.ToBytes(int(groupCopy.CellCount)) < d.Memory.Group
 }
 
-func (m *Master) findOrCreateTerm(cell arena.Cell, groupCopy *Copy) *term {
+func (d *Delegator) findOrCreateTerm(cell arena.Cell, groupCopy *Copy) *term {
 	if !groupCopy.HasDelegates() {
 		groupCopy.flags |= hasTerm
-		m.delegations.terms[cell] = new(term)
+		d.terms[cell] = new(term)
 	}
-	return m.delegations.terms[cell]
+	return d.terms[cell]
 }
 
 // chargeTerm follows each change of a term, and precedes chargeCopy.
-func (m *Master) chargeTerm(current *term) {
-	m.reserveTermCells(current, store.CountHeapCells(current.CountBytes()), current.CountWorkerLocks())
+func (d *Delegator) chargeTerm(current *term) {
+	d.reserveTermCells(current, store.CountHeapCells(current.CountBytes()), current.CountWorkerLocks())
 }
 
-func (m *Master) reserveTermCells(current *term, heapCells, lockCells int) {
-	m.Cells.ReserveHeap(heapCells - current.heapCells)
-	m.Cells.Reserve(lockCells - current.lockCells)
-	m.delegations.heapCells += heapCells - current.heapCells
+func (d *Delegator) reserveTermCells(current *term, heapCells, lockCells int) {
+	d.Cells.ReserveHeap(heapCells - current.heapCells)
+	d.Cells.Reserve(lockCells - current.lockCells)
+	d.heapCells += heapCells - current.heapCells
 	current.heapCells, current.lockCells = heapCells, lockCells
 }
 
 // addDelegate precedes the answer that grants a delegation lock, which may repeat an earlier one.
-func (m *Master) addDelegate(cell arena.Cell, groupCopy *Copy, lock *locktable.Lock) {
-	if current := m.findOrCreateTerm(cell, groupCopy); current.FindDelegate(lock.Owner, lock.ID) == nil {
-		current.AddDelegate(lock.Owner, lock.ID, m.Network.IsWorker(lock.Owner))
-		m.chargeTerm(current)
+func (d *Delegator) addDelegate(cell arena.Cell, groupCopy *Copy, lock *locktable.Lock) {
+	if current := d.findOrCreateTerm(cell, groupCopy); current.FindDelegate(lock.Owner, lock.ID) == nil {
+		current.AddDelegate(lock.Owner, lock.ID, d.Network.IsWorker(lock.Owner))
+		d.chargeTerm(current)
 	}
 }
 
 // importDelegate adds a delegate of an earlier master. It returns its delegation when it learns of the new generation.
-func (m *Master) importDelegate(cell arena.Cell, groupCopy *Copy, entry *peer.Entry) {
-	current := m.findOrCreateTerm(cell, groupCopy)
+func (d *Delegator) importDelegate(cell arena.Cell, groupCopy *Copy, entry *peer.Entry) {
+	current := d.findOrCreateTerm(cell, groupCopy)
 	current.ImportDelegate(entry.Owner, entry.LockID)
-	m.chargeTerm(current)
+	d.chargeTerm(current)
 }
 
 // removeDelegate precedes the release of a delegation lock.
-func (m *Master) removeDelegate(cell arena.Cell, groupCopy *Copy, lock *locktable.Lock) {
-	current := m.delegations.terms[cell]
-	m.Cells.AddWork(current.CountResources())
+func (d *Delegator) removeDelegate(cell arena.Cell, groupCopy *Copy, lock *locktable.Lock) {
+	current := d.terms[cell]
+	d.Cells.AddWork(current.CountResources())
 	if current.lacksRegistrationMemory = false; current.RemoveDelegate(current.FindDelegate(lock.Owner, lock.ID)) {
-		m.wakeParked(&current.parked)
+		d.copies.wakeParked(&current.parked)
 	}
-	if m.chargeTerm(current); current.CountDelegates() == 0 {
-		m.deleteTerm(cell, groupCopy)
+	if d.chargeTerm(current); current.CountDelegates() == 0 {
+		d.deleteTerm(cell, groupCopy)
 	}
 }
 
-func (m *Master) deleteTerm(cell arena.Cell, groupCopy *Copy) {
-	if current := m.findTerm(cell, groupCopy); current != nil {
-		m.wakeParked(&current.parked)
-		m.reserveTermCells(current, 0, 0)
-		delete(m.delegations.terms, cell)
+func (d *Delegator) deleteTerm(cell arena.Cell, groupCopy *Copy) {
+	if current := d.findTerm(cell, groupCopy); current != nil {
+		d.copies.wakeParked(&current.parked)
+		d.reserveTermCells(current, 0, 0)
+		delete(d.terms, cell)
 		groupCopy.flags &^= hasTerm
 	}
 }
 
-func (m *Master) handleDelegationRequest(sender view.MemberID, message peer.DelegationRequest) {
-	cell, groupCopy := m.FindActiveCopy(message.Reference)
-	current := m.delegations.terms[cell]
-	if current == nil || message.File.Index >= resource.MaxFileCount || m.isRedirected(cell, groupCopy, message.File) {
+func (d *Delegator) handleDelegationRequest(sender view.MemberID, message peer.DelegationRequest) {
+	cell, groupCopy := d.copies.FindActiveCopy(message.Reference)
+	current := d.terms[cell]
+	if current == nil || message.File.Index >= resource.MaxFileCount || d.copies.isRedirected(cell, groupCopy, message.File) {
 		return
 	}
-	previousLength := m.Cells.Len()
-	m.delegateResources(cell, current, current.FindDelegate(sender, message.LockID), message.File, message.Kinds)
-	m.chargeCopy(cell, groupCopy, previousLength)
+	previousLength := d.Cells.Len()
+	d.delegateResources(cell, current, current.FindDelegate(sender, message.LockID), message.File, message.Kinds)
+	d.copies.chargeCopy(cell, groupCopy, previousLength)
 }
 
 // delegateResources gives reader, which may be nil, those kinds of a file that are readable. kinds has a bit for each.
-func (m *Master) delegateResources(cell arena.Cell, current *term, reader *delegation.Delegate, file resource.File, kinds uint8) {
-	groupCopy, state := m.GetCopy(cell), &m.delegations
-	if reader == nil || reader.IsEnding || m.Network.IsDemoted(reader.Member) || !m.Network.HasCredit(reader.Member, network.Reply) ||
-		!m.canDelegate(cell, groupCopy) {
+func (d *Delegator) delegateResources(cell arena.Cell, current *term, reader *delegation.Delegate, file resource.File, kinds uint8) {
+	groupCopy := d.copies.GetCopy(cell)
+	if reader == nil || reader.IsEnding || d.Network.IsDemoted(reader.Member) || !d.Network.HasCredit(reader.Member, network.Reply) ||
+		!d.canDelegate(cell, groupCopy) {
 		return
 	}
 	found, newKinds := current.FindFile(file), uint8(0)
 	for kind := range resource.Kind(resource.KindCount) {
-		if kinds>>kind&1 != 0 && current.Get(found, kind) == nil && m.Table.IsReadable(locktable.Address{Group: cell, File: file, Kind: kind}) {
+		if kinds>>kind&1 != 0 && current.Get(found, kind) == nil && d.table.IsReadable(locktable.Address{Group: cell, File: file, Kind: kind}) {
 			newKinds |= 1 << kind
 		}
 	}
-	found = m.openResources(groupCopy, current, file, found, newKinds)
-	state.resources = state.resources[:0].Append(file, current.AddReader(reader, found, kinds))
-	class, readBytes := network.Reply, len(state.resources)
-	if m.Network.HasCredit(reader.Member, network.Bulk) {
-		m.readPopularFilesAhead(current, reader, found)
+	found = d.openResources(groupCopy, current, file, found, newKinds)
+	d.resources = d.resources[:0].Append(file, current.AddReader(reader, found, kinds))
+	class, readBytes := network.Reply, len(d.resources)
+	if d.Network.HasCredit(reader.Member, network.Bulk) {
+		d.readPopularFilesAhead(current, reader, found)
 		if readBytes > 0 {
-			m.readLockedFilesAhead(cell, current, reader, file, kinds)
+			d.readLockedFilesAhead(cell, current, reader, file, kinds)
 		}
 	}
-	if len(state.resources) == 0 {
+	if len(d.resources) == 0 {
 		return
 	}
-	if len(state.resources) > readBytes {
+	if len(d.resources) > readBytes {
 		class = network.Bulk
 	}
-	m.chargeTerm(current)
-	address := peer.LockAddress{Reference: m.GetReference(groupCopy), LockID: reader.LockID}
-	network.SendAs(m.Network, reader.Member, class, network.Immediate, peer.Delegation{LockAddress: address, Resources: state.resources})
+	d.chargeTerm(current)
+	address := peer.LockAddress{Reference: d.copies.GetReference(groupCopy), LockID: reader.LockID}
+	network.SendAs(d.Network, reader.Member, class, network.Immediate, peer.Delegation{LockAddress: address, Resources: d.resources})
 }
 
 // openResources adds readable kinds of a file to a term if it may, and returns the new value of found.
 // It waits for the recall of the file's other kinds, or a request for several would never find all of them returned.
-func (m *Master) openResources(groupCopy *Copy, current *term, file resource.File, found delegation.File, kinds uint8) delegation.File {
-	if kinds &^= found.GetKinds(); kinds == 0 || m.isWrittenOften(groupCopy) || current.IsFileRecalled(found) {
+func (d *Delegator) openResources(groupCopy *Copy, current *term, file resource.File, found delegation.File, kinds uint8) delegation.File {
+	if kinds &^= found.GetKinds(); kinds == 0 || d.isWrittenOften(groupCopy) || current.IsFileRecalled(found) {
 		return found
 	}
-	return current.Open(file, found, kinds, m.AdvanceClock(1))
+	return current.Open(file, found, kinds, d.AdvanceClock(1))
+}
+
+// hasOnlyDemotedDelegates reports whether a seal would have to wait for a fence. The fragment then grows instead.
+func (d *Delegator) hasOnlyDemotedDelegates(cell arena.Cell, groupCopy *Copy) bool {
+	current := d.findTerm(cell, groupCopy)
+	if current == nil || current.FindImported() == nil {
+		return false
+	}
+	for holder := range current.ListHolders(current.FindImported()) {
+		if !d.Network.IsDemoted(holder.Member) || d.IsReplaced(holder.Member) {
+			return false
+		}
+	}
+	return true
+}
+
+// awaitImportedDelegates is for a seal, which must keep the files of an earlier master's delegates. Those are unknown.
+func (d *Delegator) awaitImportedDelegates(current *term) waitCondition {
+	d.mayDelegateGrant(current, current.FindImported()) // so that the return of the last one in service wakes the request
+	return current.getWaitCondition(false)
 }

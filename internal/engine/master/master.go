@@ -64,11 +64,12 @@ type Master struct {
 	// HasNewValues is set when a group may have got its first value block. The handover clears it.
 	HasNewValues bool
 
-	idle        node.IdleCache
-	unused      container.Queue[unusedCopy]
-	seals       map[arena.Cell]resource.Filter // by copy
-	delegations delegationState
-	parked      parkedState
+	Delegator Delegator
+
+	idle   node.IdleCache
+	unused container.Queue[unusedCopy]
+	seals  map[arena.Cell]resource.Filter // by copy
+	parked parkedState
 	// transitions holds the migration or rebuild of each copy that has one.
 	transitions  map[arena.Cell]*transition
 	accepted     []*transition // the migrations that wait for canFreeze
@@ -103,7 +104,6 @@ func New(host *node.Node) (*Master, error) {
 		reservations: standby.NewReservations(host),
 		unused:       container.NewQueue[unusedCopy](host.Memory.HeapBytes),
 		seals:        make(map[arena.Cell]resource.Filter),
-		delegations:  delegationState{terms: make(map[arena.Cell]*term), endings: network.NewWaitQueue[ending](host.Network)},
 		parked:       newParkedState(host.Network),
 		transitions:  make(map[arena.Cell]*transition),
 		queues:       network.NewWaitQueue[arena.Cell](host.Network),
@@ -119,7 +119,7 @@ func New(host *node.Node) (*Master, error) {
 	if err != nil {
 		return nil, err
 	}
-	m.Table = table
+	m.Table, m.Delegator = table, newDelegator(host, table, m)
 	m.registerHandlers(&host.Router)
 	return m, nil
 }
@@ -129,8 +129,8 @@ func (m *Master) registerHandlers(router *peer.Router) {
 	peer.Handle(router, m.handleUpdate)
 	peer.HandleFrequent(router, m.handleRelease)
 	peer.Handle(router, m.handleAcknowledge)
-	peer.Handle(router, m.handleDelegationRequest)
-	peer.Handle(router, m.handleRecalled)
+	peer.Handle(router, m.Delegator.handleDelegationRequest)
+	peer.Handle(router, m.Delegator.handleRecalled)
 	peer.Handle(router, m.handleRegister)
 	peer.Handle(router, m.handleReplay)
 	peer.Handle(router, m.handleForward)

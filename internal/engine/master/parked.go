@@ -270,3 +270,13 @@ func (m *Master) deleteParkedList(key parkedKey) {
 	delete(m.parked.lists, key)
 	m.Cells.ReserveHeap(-parkedListCells)
 }
+
+// listParkedCopies returns the copy of each list in a deterministic order, or zero for one that is gone.
+func (m *Master) listParkedCopies() (cells []arena.Cell) {
+	for key := range m.parked.lists {
+		cell, _ := m.findCopy(key.Reference)
+		cells = append(cells, cell)
+	}
+	slices.Sort(cells)
+	return cells
+}

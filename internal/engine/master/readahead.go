@@ -20,51 +20,51 @@ const (
 	minNeighborCount, maxNeighborCount = 40, 256
 )
 
-func (m *Master) getReadAheadLimit(reader *delegation.Delegate) (limitBytes int) {
-	return min(maxReadAheadBytes, m.Network.GetCreditLimit(reader.Member, network.Bulk))
+func (d *Delegator) getReadAheadLimit(reader *delegation.Delegate) (limitBytes int) {
+	return min(maxReadAheadBytes, d.Network.GetCreditLimit(reader.Member, network.Bulk))
 }
 
 // readPopularFilesAhead adds resources that other delegates have asked for to the next peer.Delegation.
-func (m *Master) readPopularFilesAhead(current *term, reader *delegation.Delegate, missed delegation.File) {
-	state, limitBytes := &m.delegations, m.getReadAheadLimit(reader)
-	m.Cells.AddWork(current.ReadAhead(reader, missed, func(next *delegation.Resource) bool {
-		if len(state.resources) >= limitBytes {
+func (d *Delegator) readPopularFilesAhead(current *term, reader *delegation.Delegate, missed delegation.File) {
+	limitBytes := d.getReadAheadLimit(reader)
+	d.Cells.AddWork(current.ReadAhead(reader, missed, func(next *delegation.Resource) bool {
+		if len(d.resources) >= limitBytes {
 			return false
 		}
 		var sequences peer.DelegatedSequences
 		file, kind := current.GetKey(next).Split()
 		sequences[kind] = next.Sequence
-		state.resources = state.resources.Append(file, sequences)
+		d.resources = d.resources.Append(file, sequences)
 		return true
 	}))
 }
 
 // readLockedFilesAhead adds the files with locks that follow missed to the next peer.Delegation.
 // A delegate whose position is the file before missed reads in order, and gets all of them. Any other gets the popular ones.
-func (m *Master) readLockedFilesAhead(cell arena.Cell, current *term, reader *delegation.Delegate, missed resource.File, kinds uint8) {
-	groupCopy, state, limitBytes := m.GetCopy(cell), &m.delegations, m.getReadAheadLimit(reader)
+func (d *Delegator) readLockedFilesAhead(cell arena.Cell, current *term, reader *delegation.Delegate, missed resource.File, kinds uint8) {
+	groupCopy, limitBytes := d.copies.GetCopy(cell), d.getReadAheadLimit(reader)
 	// A worker is lost too often to hold files on the evidence of one.
-	if m.isWrittenOften(groupCopy) || reader.IsWorker && reader.CountResources() <= bits.OnesCount8(kinds) {
+	if d.isWrittenOften(groupCopy) || reader.IsWorker && reader.CountResources() <= bits.OnesCount8(kinds) {
 		reader.SetPosition(missed)
 		return
 	}
 	minLockCount, remainingCount := delegation.PopularReaderCount, minNeighborCount
-	if previous, isFound := m.Table.FindPreviousFile(cell, missed); isFound && reader.IsAtPosition(previous) {
+	if previous, isFound := d.table.FindPreviousFile(cell, missed); isFound && reader.IsAtPosition(previous) {
 		minLockCount = 0
 		remainingCount += delegation.ReadAheadFactor * reader.CountResources() / bits.OnesCount8(kinds)
 	}
 	remainingCount = min(remainingCount, maxNeighborCount)
 	reader.SetPosition(missed)
-	for file, readableKinds := range m.Table.ListNextFiles(cell, missed, m.GetIndexLimit(m.Groups.Get(groupCopy.Group)), minLockCount) {
-		if remainingCount--; remainingCount < 0 || len(state.resources) >= limitBytes {
+	for file, readableKinds := range d.table.ListNextFiles(cell, missed, d.GetIndexLimit(d.Groups.Get(groupCopy.Group)), minLockCount) {
+		if remainingCount--; remainingCount < 0 || len(d.resources) >= limitBytes {
 			break
 		}
 		if minLockCount == 0 {
 			reader.SetPosition(file)
 		}
 		if readableKinds &= kinds; readableKinds != 0 {
-			found := m.openResources(groupCopy, current, file, current.FindFile(file), readableKinds)
-			state.resources = state.resources.Append(file, current.AddHolder(reader, found, readableKinds))
+			found := d.openResources(groupCopy, current, file, current.FindFile(file), readableKinds)
+			d.resources = d.resources.Append(file, current.AddHolder(reader, found, readableKinds))
 		}
 	}
 }

@@ -25,19 +25,19 @@ func (m *Master) handleRegister(sender view.MemberID, message peer.Register) {
 
 // registerLock reports false if the node lacks the memory.
 func (m *Master) registerLock(cell arena.Cell, owner view.MemberID, message *peer.Register) bool {
-	current, isCovered := m.delegations.terms[cell], false
+	current, isCovered := m.Delegator.terms[cell], false
 	if message.CarrierID != 0 {
 		carrier := m.Table.FindLock(cell, owner, message.CarrierID)
 		current, isCovered = nil, carrier != 0 && m.Table.GetLock(carrier).Mode.Covers(message.Mode)
 	} else if current != nil {
-		isCovered = m.holdsDelegation(current, owner, message.File, message.Kind) && !m.IsInChild(cell, message.File)
+		isCovered = m.Delegator.holdsDelegation(current, owner, message.File, message.Kind) && !m.IsInChild(cell, message.File)
 	}
 	if !isCovered {
 		panic(fmt.Sprintf("master: member %d registers lock %d without a delegation or carrier", owner, message.LockID))
 	}
 	hasMemory := m.Memory.CanAllocate(2+locktable.CountFileCells(message.File), m.Memory.Rebuild)
 	if current != nil {
-		m.recordRegistration(current, owner, hasMemory)
+		m.Delegator.recordRegistration(current, owner, hasMemory)
 	}
 	if !hasMemory {
 		return false
@@ -48,19 +48,8 @@ func (m *Master) registerLock(cell arena.Cell, owner view.MemberID, message *pee
 		File: message.File, Kind: message.Kind, Mode: message.Mode, RequestedMode: resource.NoMode,
 	})
 	m.chargeCopy(cell, groupCopy, previousLength)
-	if current != nil && !m.hasDelegationCapacity(groupCopy) {
-		m.endTerm(cell, current)
+	if current != nil && !m.Delegator.hasDelegationCapacity(groupCopy) {
+		m.Delegator.endTerm(cell, current)
 	}
 	return true
-}
-
-// recordRegistration has the requests that wait for a refused registration refused too.
-func (m *Master) recordRegistration(current *term, member view.MemberID, hasMemory bool) {
-	if current.lacksRegistrationMemory = !hasMemory; hasMemory {
-		return
-	}
-	for _, refused := range current.ListDelegatesOf(member) {
-		refused.RefusalCount++
-	}
-	m.wakeParked(&current.parked)
 }

@@ -139,14 +139,14 @@ func (m *Master) adoptLocks(current *adoption, answer *peer.Answer) {
 // awaitsDelegates reports whether the first grantedCount items of a waiting request cannot get their sequence numbers
 // before a running delegate has answered a recall. The requester then repeats the replay, and so keeps its ticket.
 func (m *Master) awaitsDelegates(current *adoption, grantedCount int, answer *peer.Answer) bool {
-	delegated, granted := m.delegations.terms[current.cell], current.Acquisition
+	delegated, granted := m.Delegator.terms[current.cell], current.Acquisition
 	if delegated == nil || current.Ticket == 0 || granted.Range != nil {
 		return false // a held lock keeps its number
 	}
 	granted.ItemCount = uint8(grantedCount)
-	m.prepareRequest(current.cell, delegated, current.owner, &granted, answer)
+	m.Delegator.prepareRequest(current.cell, delegated, current.owner, &granted, answer)
 	for index, item := range granted.Items[:grantedCount] {
-		if answer.SharedSequences[index] == 0 && m.mayDelegateGrant(delegated, delegated.Find(granted.File, item.Kind)) {
+		if answer.SharedSequences[index] == 0 && m.Delegator.mayDelegateGrant(delegated, delegated.Find(granted.File, item.Kind)) {
 			return true
 		}
 	}
@@ -255,8 +255,8 @@ func (m *Master) mayBeUnregistered(current *adoption, request *locktable.Request
 	if request.Range != nil || !resource.PR.Covers(request.Mode) {
 		return false
 	}
-	if delegated := m.delegations.terms[current.cell]; delegated != nil && current.Ticket == 0 &&
-		m.holdsDelegation(delegated, current.predecessor, request.File, request.Kind) {
+	if delegated := m.Delegator.terms[current.cell]; delegated != nil && current.Ticket == 0 &&
+		m.Delegator.holdsDelegation(delegated, current.predecessor, request.File, request.Kind) {
 		return true
 	}
 	lockCell := m.Table.GetFirstLock(request.Address)
@@ -271,7 +271,7 @@ func (m *Master) mayBeUnregistered(current *adoption, request *locktable.Request
 
 // mayBeFromParent reports whether a lock may have been in the fragment's parent, before that was sealed for the replay.
 func (m *Master) mayBeFromParent(current *adoption) bool {
-	group, delegated := m.Groups.Get(m.GetCopy(current.cell).Group), m.delegations.terms[current.cell]
+	group, delegated := m.Groups.Get(m.GetCopy(current.cell).Group), m.Delegator.terms[current.cell]
 	return current.predecessor != 0 && group.Shape == resource.Fragment &&
 		resource.GetDepth(m.Groups.LoadKey(group)) > 0 &&
 		(delegated == nil || delegated.CountDelegates() == len(delegated.ListDelegatesOf(current.predecessor)))

@@ -35,13 +35,13 @@ func (m *Master) isFull(cell arena.Cell, groupCopy *Copy) bool {
 		limit = min(limit, minFragmentFiles)
 	}
 	return int(groupCopy.CellCount) >= limit && m.countNamedFiles(cell, groupCopy) >= limit &&
-		m.getDepth(groupCopy) < resource.MaxFragmentDepth && !m.hasOnlyDemotedDelegates(cell, groupCopy)
+		m.getDepth(groupCopy) < resource.MaxFragmentDepth && !m.Delegator.hasOnlyDemotedDelegates(cell, groupCopy)
 }
 
 // countNamedFiles includes the delegated files, and counts one twice that also has a lock.
 func (m *Master) countNamedFiles(cell arena.Cell, groupCopy *Copy) int {
 	count := m.Table.CountNamedFiles(cell)
-	if current := m.findTerm(cell, groupCopy); current != nil {
+	if current := m.Delegator.findTerm(cell, groupCopy); current != nil {
 		count += current.CountNamedFiles()
 	}
 	return count
@@ -49,7 +49,7 @@ func (m *Master) countNamedFiles(cell arena.Cell, groupCopy *Copy) int {
 
 // hasFile reports whether a file has a lock or is delegated.
 func (m *Master) hasFile(cell arena.Cell, groupCopy *Copy, file resource.File) bool {
-	current := m.findTerm(cell, groupCopy)
+	current := m.Delegator.findTerm(cell, groupCopy)
 	return m.Table.HasFile(cell, file) || current != nil && current.HasFile(file)
 }
 
@@ -65,26 +65,6 @@ func (m *Master) getDepth(groupCopy *Copy) int {
 		m.cachedDepth = cachedDepth{reference, resource.GetDepth(m.Groups.LoadKey(m.Groups.Get(groupCopy.Group)))}
 	}
 	return m.cachedDepth.depth
-}
-
-// hasOnlyDemotedDelegates reports whether a seal would have to wait for a fence. The fragment then grows instead.
-func (m *Master) hasOnlyDemotedDelegates(cell arena.Cell, groupCopy *Copy) bool {
-	current := m.findTerm(cell, groupCopy)
-	if current == nil || current.FindImported() == nil {
-		return false
-	}
-	for holder := range current.ListHolders(current.FindImported()) {
-		if !m.Network.IsDemoted(holder.Member) || m.IsReplaced(holder.Member) {
-			return false
-		}
-	}
-	return true
-}
-
-// awaitImportedDelegates is for a seal, which must keep the files of an earlier master's delegates. Those are unknown.
-func (m *Master) awaitImportedDelegates(current *term) waitCondition {
-	m.mayDelegateGrant(current, current.FindImported()) // so that the return of the last one in service wakes the request
-	return current.getWaitCondition(false)
 }
 
 // IsInChild reports whether the locks of a file are in a child of the fragment.
@@ -104,14 +84,14 @@ func (m *Master) isRedirected(cell arena.Cell, groupCopy *Copy, file resource.Fi
 func (m *Master) prepareSeal(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
 ) waitCondition {
-	switch current := m.findTerm(cell, groupCopy); {
+	switch current := m.Delegator.findTerm(cell, groupCopy); {
 	case groupCopy.flags&isSealed != 0:
 	case !m.isFull(cell, groupCopy):
 		answer.Outcome = peer.OutcomeWouldBlock
 	case !m.canAdmit(owner, acquisition, sealCells+countAcquisitionCells(acquisition)):
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitAdmission
 	case current != nil && current.FindImported() != nil:
-		return m.awaitImportedDelegates(current)
+		return m.Delegator.awaitImportedDelegates(current)
 	default:
 		filterLength := min(m.countNamedFiles(cell, groupCopy)*resource.FilterBytesPerLeaf, peer.MaxSealLength)
 		filter := make(resource.Filter, filterLength)
@@ -128,7 +108,7 @@ func (m *Master) prepareSeal(
 // canRestoreSeal reports whether a copy has no seal, and awaits only predecessors, among them that of successor.
 func (m *Master) canRestoreSeal(cell arena.Cell, groupCopy *Copy, successor view.MemberID) bool {
 	partial := m.findPartial(cell)
-	return groupCopy.flags&isSealed == 0 && partial != nil && m.findTerm(cell, groupCopy) == nil &&
+	return groupCopy.flags&isSealed == 0 && partial != nil && m.Delegator.findTerm(cell, groupCopy) == nil &&
 		slices.Contains(partial.awaited, m.FindPredecessor(successor)) && !slices.ContainsFunc(partial.awaited, m.MayBeRunning)
 }
 

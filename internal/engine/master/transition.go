@@ -166,7 +166,7 @@ func (m *Master) importEntry(current *transition, groupCopy *Copy, entry *peer.E
 	current.addQueue(queue)
 	current.noteValues(entry)
 	if entry.File.Index == resource.DelegationFileIndex {
-		m.importDelegate(current.cell, groupCopy, entry)
+		m.Delegator.importDelegate(current.cell, groupCopy, entry)
 	}
 	if current.rebuild == nil {
 		current.addOwner(entry.Owner)
@@ -229,7 +229,7 @@ func (m *Master) activate(current *transition, generation uint64) {
 	m.finishImport(current)
 	m.deleteSealIfUnused(current.cell, groupCopy, resource.SealFileIndex)
 	m.chargeCopy(current.cell, groupCopy, previousLength)
-	if aborted := m.findTerm(current.cell, groupCopy); aborted != nil {
+	if aborted := m.Delegator.findTerm(current.cell, groupCopy); aborted != nil {
 		aborted.IsEnding = true // the announcement ends the delegations
 		m.wakeParked(&aborted.parked)
 	}

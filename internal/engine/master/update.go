@@ -69,7 +69,7 @@ func (m *Master) releaseLock(cell arena.Cell, groupCopy *Copy, lockCell arena.Ce
 	lock := m.Table.GetLock(lockCell)
 	fileIndex, target := m.Table.GetFileIndex(lock), lock.GetResource()
 	if fileIndex == resource.DelegationFileIndex {
-		m.removeDelegate(cell, groupCopy, lock)
+		m.Delegator.removeDelegate(cell, groupCopy, lock)
 	}
 	if m.IsPartial(cell) && m.Table.ReplaceByPlaceholder(lockCell) { // a lock that the copy lacks may keep the value block
 		m.findPartial(cell).hasPlaceholders = true

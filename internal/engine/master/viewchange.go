@@ -122,7 +122,7 @@ func (m *Master) applyMembers(previousEpoch uint32, hasRemoved bool) {
 		m.Table.DropTicketCursors()
 	}
 	m.RetrySilentWaits()
-	m.wakeAllTerms()
+	m.Delegator.wakeAllTerms()
 	m.updateCompactSets()
 	for _, current := range m.listTransitions() {
 		groupCopy := m.GetCopy(current.cell)

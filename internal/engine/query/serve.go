@@ -90,7 +90,7 @@ type count struct {
 // sendDump sends the entries in one step, so that they describe one moment.
 func (s *Service) sendDump(group arena.Cell, message *peer.Query) {
 	id, address := message.QueryID, locktable.Address{Group: group, File: message.File, Kind: message.Kind}
-	delegateCount := s.master.RecallResource(address)
+	delegateCount := s.master.Delegator.RecallResource(address)
 	if delegateCount > 0 && !message.SkipsDelegates ||
 		!s.Network.HasCredit(id.Origin, network.Reply) || s.counts.Len() >= maxCountCount {
 		s.endQuery(id, peer.QueryRetry)

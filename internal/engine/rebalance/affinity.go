@@ -66,7 +66,7 @@ func (r *Rebalancer) RecordAccess(cell arena.Cell, groupCopy *master.Copy, user 
 	}
 	trigger := r.chooseAffinityTrigger(groupCopy, user)
 	if trigger != placement.TriggerNone && !r.Network.IsWorker(user) && r.isRemastering() && r.canMigrate(cell, groupCopy) &&
-		(trigger == placement.TriggerLoad || r.master.CountDelegates(cell) <= maxDelegateCount) && r.hasAffinityBudget() {
+		(trigger == placement.TriggerLoad || r.master.Delegator.CountDelegates(cell) <= maxDelegateCount) && r.hasAffinityBudget() {
 		r.affinityBudget.Spend(1)
 		r.offerGroup(cell, user, trigger, int64(usage.GetRunState()))
 	}

@@ -53,8 +53,8 @@ func (r *Requester) admitRequest(hash uint32, key []byte, request *lockRequest) 
 	switch {
 	case request.replay != nil:
 		r.startReplay(groupCell, r.storeRequest(groupCell, request).cell, request.replay)
-	case request.requestFlags&requestAllowsDelegation != 0 && r.grantAsDelegate(groupCell, request):
-	case request.canCombine() && r.combineRequest(groupCell, request):
+	case request.requestFlags&requestAllowsDelegation != 0 && r.Delegate.grantAsDelegate(groupCell, request):
+	case request.canCombine() && r.combiner.combineRequest(groupCell, request):
 	default:
 		r.startRequest(groupCell, request)
 	}

@@ -93,11 +93,11 @@ func (r *Requester) handleAnswer(sender view.MemberID, message *peer.Answer) {
 	}
 	var offered *peer.DelegationRequest
 	if message.OffersDelegation {
-		offered = r.prepareDelegationRequest(&chain)
+		offered = r.Delegate.prepareDelegationRequest(&chain)
 	}
 	if r.acceptGrants(sender, &chain, message) {
 		if offered != nil {
-			r.requestDelegation(groupCell, offered)
+			r.Delegate.requestDelegation(groupCell, offered)
 		}
 		return
 	}
@@ -212,7 +212,7 @@ func (r *Requester) recordTicket(lockCell arena.Cell, ticket uint64) {
 		r.Waits.StartWait(cell, r.getOwner(detail.binding), ticket)
 	}
 	if binding := r.getBinding(detail.binding); lock.isCarrier(binding) {
-		r.visitMembers(lockCell, func(member arena.Cell, _ *lockRecord) { r.recordTicket(member, ticket) })
+		r.combiner.visitMembers(lockCell, func(member arena.Cell, _ *lockRecord) { r.recordTicket(member, ticket) })
 	} else {
 		r.reportTicket(request, lock.getKind(), ticket)
 	}
@@ -250,7 +250,7 @@ func (r *Requester) handleBlocking(sender view.MemberID, message peer.Blocking) 
 	switch {
 	case lock == nil || lock.has(lockReleasing) || !lock.getMode().ConflictsWith(message.Mode):
 	case lock.has(lockHasHandle) && lock.isCarrier(r.getLockBinding(lock)):
-		r.visitMembers(arena.Cell(message.LockID), func(member arena.Cell, _ *lockRecord) {
+		r.combiner.visitMembers(arena.Cell(message.LockID), func(member arena.Cell, _ *lockRecord) {
 			message.LockID = uint32(member)
 			r.handleBlocking(sender, message)
 		})

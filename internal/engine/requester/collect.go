@@ -121,7 +121,7 @@ func (r *Requester) startCollection(started *collection) arena.Cell {
 	if location.state == locationUnknown {
 		r.backOff(started.group, maxBackoffLevel) // in case this rebuild fails; else its announcement comes first
 	}
-	if held := r.findGrantedDelegation(started.group); held != nil {
+	if held := r.Delegate.findGrantedDelegation(started.group); held != nil {
 		r.releaseInternalLock(started.group, held.lock) // every later master collects the delegated locks too
 	}
 	return r.sendRecords(started, r.getFirstLock(location.bindings))
@@ -142,7 +142,7 @@ func (r *Requester) sendRecords(job *collection, next arena.Cell) arena.Cell {
 				return false
 			}
 		}
-		r.clearDelegated(lock)
+		r.Delegate.clearDelegated(lock)
 		if r.isDurable(lock) {
 			r.addRecord(job, cell, lock)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -85,6 +86,17 @@ func (s rings) eachMember(carrier arena.Cell) iter.Seq[arena.Cell] {
 	}
 }
 
+// combiner is the part of a requester that keeps the carriers and their members.
+type combiner struct {
+	*node.Node
+	requester *Requester
+
+	rings         rings
+	formerMembers formerMemberLog
+	// memberCount counts the locks with lockCombined.
+	memberCount int
+}
+
 func (l *lockRecord) isCarrier(binding *bindingRecord) bool {
 	return binding.session == internalSession && l.getFileIndex() < resource.MaxFileCount
 }
@@ -102,16 +114,16 @@ const (
 )
 
 // findTwin returns the lock of the group's latest request for the same file if that request is equal, or zero.
-func (r *Requester) findTwin(group *store.Group, location *locationRecord, request *lockRequest) arena.Cell {
+func (c *combiner) findTwin(group *store.Group, location *locationRecord, request *lockRequest) arena.Cell {
 	cell := location.requests
 	for range twinSearchLength {
-		cell = requestList.GetLinks(r.Cells, cell).Previous
-		other := r.getRequest(cell)
-		detail := r.getDetail(other.detail)
-		if lock := r.getLock(detail.locks[0]); lock.getFileIndex() == request.file.Index {
+		cell = requestList.GetLinks(c.Cells, cell).Previous
+		other := c.requester.getRequest(cell)
+		detail := c.requester.getDetail(other.detail)
+		if lock := c.requester.getLock(detail.locks[0]); lock.getFileIndex() == request.file.Index {
 			isEqual := detail.locks[1] == 0 && other.modes[0] == request.modes[lock.getKind()] &&
 				(other.flags^request.requestFlags)&sharedRequestFlags == 0 && (lock.flags^request.lockFlags)&sharedLockFlags == 0
-			if isEqual && r.getFile(group, lock).IsEqual(request.file) {
+			if isEqual && c.requester.getFile(group, lock).IsEqual(request.file) {
 				return detail.locks[0]
 			}
 			break
@@ -125,106 +137,106 @@ func (r *Requester) findTwin(group *store.Group, location *locationRecord, reque
 
 // combineRequest reports whether it has started a request as a member. The first request behind an equal
 // one only holds its group back until the next write, so that further ones can join it.
-func (r *Requester) combineRequest(groupCell arena.Cell, request *lockRequest) bool {
-	group := r.Groups.Get(groupCell)
-	location := r.getLocationOf(group)
-	if location.requests == 0 || location.master == r.Self {
+func (c *combiner) combineRequest(groupCell arena.Cell, request *lockRequest) bool {
+	group := c.Groups.Get(groupCell)
+	location := c.requester.getLocationOf(group)
+	if location.requests == 0 || location.master == c.Self {
 		return false
 	}
-	twin := r.findTwin(group, location, request)
-	if twin == 0 || r.memberCount >= r.computeMemberLimit() || r.Memory.IsUnderPressure() { // the admission has not counted a carrier
+	twin := c.findTwin(group, location, request)
+	if twin == 0 || c.memberCount >= c.computeMemberLimit() || c.Memory.IsUnderPressure() { // the admission has not counted a carrier
 		return false
 	}
 	if location.state == locationKnown && !location.has(isBlocked) {
-		r.blockGroup(groupCell, location.master, network.Window)
+		c.requester.blockGroup(groupCell, location.master, network.Window)
 	}
-	twinLock := r.getLock(twin)
-	if twinRequest := r.getRequest(twinLock.parent); twinRequest.has(requestWasSent) || twinRequest.state != requestUnsent {
+	twinLock := c.requester.getLock(twin)
+	if twinRequest := c.requester.getRequest(twinLock.parent); twinRequest.has(requestWasSent) || twinRequest.state != requestUnsent {
 		return false
 	}
-	if !twinLock.isCarrier(r.getLockBinding(twinLock)) || r.rings.isFull(twin) {
-		twin = r.createCarrier(groupCell, *request)
-		defer r.submitRequest(groupCell, r.getLock(twin).parent)
+	if !twinLock.isCarrier(c.requester.getLockBinding(twinLock)) || c.rings.isFull(twin) {
+		twin = c.createCarrier(groupCell, *request)
+		defer c.requester.submitRequest(groupCell, c.requester.getLock(twin).parent)
 	}
-	member := r.storeRequest(groupCell, request)
+	member := c.requester.storeRequest(groupCell, request)
 	member.state = requestCombined
-	r.getLock(member.locks[0]).flags |= lockCombined
-	r.rings.add(twin, member.locks[0])
-	r.memberCount++
-	r.Memory.RequesterCells++
+	c.requester.getLock(member.locks[0]).flags |= lockCombined
+	c.rings.add(twin, member.locks[0])
+	c.memberCount++
+	c.Memory.RequesterCells++
 	return true
 }
 
 // computeMemberLimit bounds the members, since a replay makes each a lock at its master, which has admitted only the carrier.
-func (r *Requester) computeMemberLimit() int {
-	return max(r.countUnknownLockCapacity()/r.CountRequesters(), peer.MaxCombinedCount)
+func (c *combiner) computeMemberLimit() int {
+	return max(c.requester.countUnknownLockCapacity()/c.CountRequesters(), peer.MaxCombinedCount)
 }
 
-func (r *Requester) createCarrier(groupCell arena.Cell, request lockRequest) arena.Cell {
-	request.id, request.owner = r.AllocateToken(), Owner{Session: internalSession}
+func (c *combiner) createCarrier(groupCell arena.Cell, request lockRequest) arena.Cell {
+	request.id, request.owner = c.AllocateToken(), Owner{Session: internalSession}
 	request.lockFlags &= sharedLockFlags
 	request.requestFlags &= sharedRequestFlags
-	carrier := r.storeRequest(groupCell, &request).locks[0]
-	r.rings.create(carrier)
-	r.Memory.RequesterCells++
+	carrier := c.requester.storeRequest(groupCell, &request).locks[0]
+	c.rings.create(carrier)
+	c.Memory.RequesterCells++
 	return carrier
 }
 
 // visitMembers calls visit for each member of a carrier. visit may delete that member.
-func (r *Requester) visitMembers(carrier arena.Cell, visit func(cell arena.Cell, lock *lockRecord)) {
-	for cell := range r.rings.eachMember(carrier) {
-		visit(cell, r.getLock(cell))
+func (c *combiner) visitMembers(carrier arena.Cell, visit func(cell arena.Cell, lock *lockRecord)) {
+	for cell := range c.rings.eachMember(carrier) {
+		visit(cell, c.requester.getLock(cell))
 	}
 }
 
 // grantMembers follows the grant of a carrier, whose request and detail are given.
-func (r *Requester) grantMembers(granted *requestRecord, detail *requestDetail) {
-	sequence := r.getLock(detail.locks[0]).sequence.Load()
-	r.visitMembers(detail.locks[0], func(_ arena.Cell, lock *lockRecord) {
-		request := r.getRequest(lock.parent)
+func (c *combiner) grantMembers(granted *requestRecord, detail *requestDetail) {
+	sequence := c.requester.getLock(detail.locks[0]).sequence.Load()
+	c.visitMembers(detail.locks[0], func(_ arena.Cell, lock *lockRecord) {
+		request := c.requester.getRequest(lock.parent)
 		request.path |= granted.path | wire.PathRemote
-		r.getDetail(request.detail).blockedModes = detail.blockedModes
-		r.recordGrant(lock, granted.modes[0], sequence)
+		c.requester.getDetail(request.detail).blockedModes = detail.blockedModes
+		c.requester.recordGrant(lock, granted.modes[0], sequence)
 		if !granted.has(requestAllowsDelegation) { // else the number may be that of a delegation
 			sequence++
 		}
-		r.Counters.RemoteGrantCount++
-		r.Counters.CombinedGrantCount++
-		r.completeRequest(r.loadChain(new(requestChain), lock.parent))
+		c.requester.Counters.RemoteGrantCount++
+		c.requester.Counters.CombinedGrantCount++
+		c.requester.completeRequest(c.requester.loadChain(new(requestChain), lock.parent))
 	})
 }
 
 // failMembers precedes the failure of a carrier's request.
-func (r *Requester) failMembers(carrier arena.Cell, reason failure) {
-	r.visitMembers(carrier, func(cell arena.Cell, lock *lockRecord) {
+func (c *combiner) failMembers(carrier arena.Cell, reason failure) {
+	c.visitMembers(carrier, func(cell arena.Cell, lock *lockRecord) {
 		if lock.has(lockHasRequest) {
-			r.detachMember(cell, lock)
-			r.failRequest(lock.parent, reason)
+			c.detachMember(cell, lock)
+			c.requester.failRequest(lock.parent, reason)
 		}
 	})
 }
 
 // dissolveCarrier sends the members of a carrier that no master has as requests of their own.
-func (r *Requester) dissolveCarrier(groupCell, carrier arena.Cell) {
-	r.visitMembers(carrier, func(cell arena.Cell, lock *lockRecord) {
-		r.detachMember(cell, lock)
-		r.submitRequest(groupCell, lock.parent)
+func (c *combiner) dissolveCarrier(groupCell, carrier arena.Cell) {
+	c.visitMembers(carrier, func(cell arena.Cell, lock *lockRecord) {
+		c.detachMember(cell, lock)
+		c.requester.submitRequest(groupCell, lock.parent)
 	})
-	r.updateCarrier(carrier)
+	c.updateCarrier(carrier)
 }
 
-func (r *Requester) detachMember(cell arena.Cell, lock *lockRecord) {
-	r.rings.remove(cell)
-	r.memberCount--
-	r.Memory.RequesterCells--
+func (c *combiner) detachMember(cell arena.Cell, lock *lockRecord) {
+	c.rings.remove(cell)
+	c.memberCount--
+	c.Memory.RequesterCells--
 	lock.flags &^= lockCombined | lockRegistering
 }
 
 // updateCarrier downgrades a carrier to what its members need, or ends it. It reports whether it did either.
-func (r *Requester) updateCarrier(cell arena.Cell) bool {
-	carrier, needed := r.getLock(cell), resource.NoMode
-	for memberCell := range r.rings.eachMember(cell) {
-		switch member := r.getLock(memberCell); {
+func (c *combiner) updateCarrier(cell arena.Cell) bool {
+	carrier, needed := c.requester.getLock(cell), resource.NoMode
+	for memberCell := range c.rings.eachMember(cell) {
+		switch member := c.requester.getLock(memberCell); {
 		case member.has(lockReleasing):
 		case member.getMode() == carrier.getMode():
 			return false
@@ -236,55 +248,55 @@ func (r *Requester) updateCarrier(cell arena.Cell) bool {
 	case carrier.has(lockReleasing):
 		return false
 	case carrier.has(lockHasRequest):
-		r.failRequest(carrier.parent, failure{status: wire.StatusCanceled})
+		c.requester.failRequest(carrier.parent, failure{status: wire.StatusCanceled})
 	case needed == resource.NoMode:
-		r.visitMembers(cell, func(_ arena.Cell, member *lockRecord) {
+		c.visitMembers(cell, func(_ arena.Cell, member *lockRecord) {
 			carrier.flags |= selectFlags(member.has(lockConfirm|lockHasFailure), lockConfirm)
 		})
-		r.releaseLock(cell, carrier)
+		c.requester.releaseLock(cell, carrier)
 	default:
 		carrier.setMode(needed)
-		r.markDirty(cell, carrier)
+		c.requester.markDirty(cell, carrier)
 	}
 	return true
 }
 
 // finishMemberUpdate is finishUpdate for a member of which no master has a record. Its
 // client's confirmation waits for that of any change that it has caused to the carrier.
-func (r *Requester) finishMemberUpdate(cell arena.Cell, lock *lockRecord) {
+func (c *combiner) finishMemberUpdate(cell arena.Cell, lock *lockRecord) {
 	if lock.flags&(lockRegistering|lockReleasing) == lockRegistering { // the group is unmastered
-		r.leaveCarrier(cell, lock)
-		r.confirmUpdate(cell, lock)
+		c.leaveCarrier(cell, lock)
+		c.requester.confirmUpdate(cell, lock)
 		return
 	}
 	lock.flags &^= lockUnconfirmed | lockRegistering
-	r.inquireIfDemoted(r.getLockBinding(lock).group)
-	if carrier := r.rings.getCarrier(cell); !r.updateCarrier(carrier) && !r.getLock(carrier).has(lockUnconfirmed) {
-		r.confirmUpdate(cell, lock)
+	c.requester.inquireIfDemoted(c.requester.getLockBinding(lock).group)
+	if carrier := c.rings.getCarrier(cell); !c.updateCarrier(carrier) && !c.requester.getLock(carrier).has(lockUnconfirmed) {
+		c.requester.confirmUpdate(cell, lock)
 	}
 }
 
 // confirmMembers follows the confirmation of a carrier's downgrade or release.
-func (r *Requester) confirmMembers(carrier arena.Cell) {
-	r.visitMembers(carrier, func(cell arena.Cell, lock *lockRecord) {
+func (c *combiner) confirmMembers(carrier arena.Cell) {
+	c.visitMembers(carrier, func(cell arena.Cell, lock *lockRecord) {
 		if lock.has(lockConfirm|lockReleasing) && !lock.has(lockRegistering) {
-			r.confirmUpdate(cell, lock)
+			c.requester.confirmUpdate(cell, lock)
 		}
 	})
 }
 
 // leaveCarrier follows the registration of a member.
-func (r *Requester) leaveCarrier(cell arena.Cell, lock *lockRecord) {
-	carrier := r.rings.getCarrier(cell)
-	r.recordFormerMember(carrier, cell, lock)
-	r.detachMember(cell, lock)
-	r.updateCarrier(carrier)
+func (c *combiner) leaveCarrier(cell arena.Cell, lock *lockRecord) {
+	carrier := c.rings.getCarrier(cell)
+	c.requester.recordFormerMember(carrier, cell, lock)
+	c.detachMember(cell, lock)
+	c.updateCarrier(carrier)
 }
 
 // deleteRing precedes the deletion of a carrier. A member whose own release is unconfirmed outlasts it.
-func (r *Requester) deleteRing(carrier arena.Cell) {
-	r.confirmMembers(carrier)
-	r.visitMembers(carrier, r.detachMember)
-	r.rings.remove(carrier)
-	r.Memory.RequesterCells--
+func (c *combiner) deleteRing(carrier arena.Cell) {
+	c.confirmMembers(carrier)
+	c.visitMembers(carrier, c.detachMember)
+	c.rings.remove(carrier)
+	c.Memory.RequesterCells--
 }

@@ -18,8 +18,8 @@ type formerMemberLog struct {
 }
 
 func (r *Requester) recordFormerMember(carrier, cell arena.Cell, lock *lockRecord) {
-	log := &r.formerMembers
-	log.entries[log.nextIndex] = formerMember{carrier, cell, r.getBindingCell(lock), r.rings.getJoinCount(cell)}
+	log := &r.combiner.formerMembers
+	log.entries[log.nextIndex] = formerMember{carrier, cell, r.getBindingCell(lock), r.combiner.rings.getJoinCount(cell)}
 	log.nextIndex++
 }
 
@@ -41,14 +41,14 @@ func (r *Requester) DescribeLock(message *peer.Describe) peer.LockDetails {
 	case !lock.isCarrier(r.getLockBinding(lock)):
 		return r.describeClientLock(lock)
 	default:
-		for member := range r.rings.eachMember(cell) {
-			if r.rings.getJoinCount(member) == message.MemberIndex {
+		for member := range r.combiner.rings.eachMember(cell) {
+			if r.combiner.rings.getJoinCount(member) == message.MemberIndex {
 				details = r.describeClientLock(r.getLock(member))
 			}
 		}
-		details.MemberCount = r.rings.getJoinCount(cell)
+		details.MemberCount = r.combiner.rings.getJoinCount(cell)
 	}
-	for _, former := range &r.formerMembers.entries {
+	for _, former := range &r.combiner.formerMembers.entries {
 		if former.carrier != cell || details.State != peer.LockGone {
 			continue
 		}

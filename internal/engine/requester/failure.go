@@ -18,7 +18,7 @@ func (r *Requester) failRequest(cell arena.Cell, reason failure) {
 		lock := r.getLock(lockCell)
 		isAtMaster := request.has(requestWasSent) || index < int(request.grantedCount)
 		if binding := r.getBinding(detail.binding); lock.isCarrier(binding) {
-			r.failMembers(lockCell, reason)
+			r.combiner.failMembers(lockCell, reason)
 		} else if binding.session == internalSession {
 			r.dropInternalLock(binding.group, lock, reason)
 		}

@@ -19,7 +19,7 @@ func (r *Requester) FindRequestOfLock(lockID uint32) (id SessionID, requestID ui
 
 // CheckAccounting returns an error if a counter disagrees with the records. It visits every record.
 func (r *Requester) CheckAccounting() error {
-	cellCount, heldCount := len(r.seals)*sealCells+len(r.delegations)*delegationCells+r.cacheCells, int64(0)
+	cellCount, heldCount := len(r.seals)*sealCells+len(r.Delegate.delegations)*delegationCells+r.Delegate.cacheCells, int64(0)
 	for cell, tag := range r.Cells.All() {
 		switch tag {
 		case store.TagGroup:
@@ -53,7 +53,7 @@ func (r *Requester) CheckAccounting() error {
 func (r *Requester) IsUnconfirmed(lockID uint32) bool {
 	lock := r.findLock(lockID)
 	return lock != nil && lock.has(lockUnconfirmed|lockReleasing) || lock != nil && lock.has(lockCombined) &&
-		r.getLock(r.rings.getCarrier(arena.Cell(lockID))).has(lockUnconfirmed)
+		r.getLock(r.combiner.rings.getCarrier(arena.Cell(lockID))).has(lockUnconfirmed)
 }
 
 // IsSessionEnding reports whether a master may still have a lock of a closed session.

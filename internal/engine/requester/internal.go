@@ -20,13 +20,13 @@ func newInternalRequest(id uint32, fileIndex uint16) lockRequest {
 }
 
 func (r *Requester) hasInternalLocks(groupCell arena.Cell) bool {
-	return r.seals[groupCell] != nil || r.delegations[groupCell] != nil
+	return r.seals[groupCell] != nil || r.Delegate.delegations[groupCell] != nil
 }
 
 // finishInternalRequest follows the grant of an internal lock, which may never be used.
 func (r *Requester) finishInternalRequest(groupCell arena.Cell) {
 	r.listAsIdle(groupCell)
-	r.scheduleReturn(groupCell, r.delegations[groupCell])
+	r.Delegate.scheduleReturn(groupCell, r.Delegate.delegations[groupCell])
 }
 
 func (r *Requester) releaseInternalLock(groupCell, cell arena.Cell) {
@@ -38,10 +38,7 @@ func (r *Requester) releaseInternalLock(groupCell, cell arena.Cell) {
 // dropInternalLock frees the state that belongs to an internal lock that has failed or is about to be released.
 func (r *Requester) dropInternalLock(groupCell arena.Cell, lock *lockRecord, reason failure) {
 	if lock.getFileIndex() == resource.DelegationFileIndex {
-		r.countDelegatedLocks(r.delegations[groupCell], -r.delegations[groupCell].lockCount)
-		r.clearCache(r.delegations[groupCell])
-		delete(r.delegations, groupCell)
-		r.reserveHeapCells(-delegationCells)
+		r.Delegate.deleteDelegation(groupCell)
 		r.listAsIdle(groupCell) // its seal may be unused too
 		return
 	}

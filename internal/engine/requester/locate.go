@@ -27,7 +27,7 @@ func (r *Requester) forgetMaster(groupCell arena.Cell, location *locationRecord)
 		location.flags |= needsReset
 	}
 	location.flags &^= isBlocked | hasSentUpdates
-	r.endDelegation(groupCell)
+	r.Delegate.endDelegation(groupCell)
 }
 
 // supersede makes the requester ignore every generation below the given one.

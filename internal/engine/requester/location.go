@@ -96,7 +96,7 @@ func (r *Requester) evictLocation(groupCell arena.Cell, isForced bool) {
 	isExpired := isForced || r.GetElapsed(location.usedAt) > node.IdleTimeout
 	switch {
 	case location.bindings != 0:
-		r.evictDelegation(groupCell, isExpired)
+		r.Delegate.evictDelegation(groupCell, isExpired)
 		r.releaseUnusedSeal(groupCell)
 	case !isExpired:
 		r.listAsIdle(groupCell)

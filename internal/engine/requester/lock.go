@@ -145,9 +145,9 @@ func (r *Requester) deleteLock(cell arena.Cell) {
 	lock := r.getLock(cell)
 	binding := r.getLockBinding(lock)
 	if lock.has(lockCombined) {
-		r.detachMember(cell, lock)
+		r.combiner.detachMember(cell, lock)
 	} else if lock.isCarrier(binding) {
-		r.deleteRing(cell)
+		r.combiner.deleteRing(cell)
 	}
 	if r.inGroup.isActive() || r.inSession.isActive() {
 		r.inGroup.skipLock(cell)
@@ -176,7 +176,7 @@ func (r *Requester) deleteLock(cell arena.Cell) {
 }
 
 func (r *Requester) deleteAttachments(cell arena.Cell, lock *lockRecord) {
-	r.clearDelegated(lock)
+	r.Delegate.clearDelegated(lock)
 	if lock.has(lockHasFailure) {
 		r.detachFailure(lock)
 	}

@@ -49,7 +49,7 @@ func (r *Requester) runPasses(groupCell arena.Cell, location *locationRecord) bo
 		}
 		if !isRepeated {
 			location.flags &^= kind
-			r.scheduleReturn(groupCell, r.delegations[groupCell])
+			r.Delegate.scheduleReturn(groupCell, r.Delegate.delegations[groupCell])
 		}
 	}
 	return true
@@ -95,7 +95,7 @@ func (r *Requester) cancelRefusal(groupCell arena.Cell, location *locationRecord
 // visitInPass reports false if the lock must wait for credit.
 func (r *Requester) visitInPass(kind locationFlags, groupCell, cell arena.Cell, lock *lockRecord) bool {
 	location := r.getLocation(groupCell)
-	if r.needsRegistration(groupCell, lock) {
+	if r.Delegate.needsRegistration(groupCell, lock) {
 		r.startRegistration(groupCell, lock)
 	}
 	switch {

@@ -28,7 +28,7 @@ func (r *Requester) markDirty(cell arena.Cell, lock *lockRecord) {
 		return
 	case lock.has(lockCombined):
 		lock.flags |= lockDirty
-		r.updateCarrier(r.rings.getCarrier(cell))
+		r.combiner.updateCarrier(r.combiner.rings.getCarrier(cell))
 		if !lock.has(lockDirty) { // a pass has sent it
 			return
 		}
@@ -61,7 +61,7 @@ func (r *Requester) sendUpdate(group *store.Group, location *locationRecord, cel
 		release, timing := peer.Release{LockAddress: address, ValueChange: change}, network.Paced
 		if lock.has(lockConfirm | lockHasFailure | lockRegistering) {
 			release.IsAwaited, timing = true, network.Awaited
-		} else if r.releasesLazily && lock.getFileIndex() == resource.DelegationFileIndex {
+		} else if r.Delegate.releasesLazily && lock.getFileIndex() == resource.DelegationFileIndex {
 			timing = network.Lazy
 		}
 		if lock.hasRange() {
@@ -71,7 +71,7 @@ func (r *Requester) sendUpdate(group *store.Group, location *locationRecord, cel
 	case lock.has(lockRegistering):
 		var carrier arena.Cell
 		if lock.has(lockCombined) {
-			carrier = r.rings.getCarrier(cell)
+			carrier = r.combiner.rings.getCarrier(cell)
 		}
 		network.Send(r.Network, location.master, peer.Register{
 			LockAddress: address, File: r.getFile(group, lock), Kind: lock.getKind(), Mode: lock.getMode(),
@@ -101,9 +101,9 @@ func (r *Requester) acceptConfirmation(address peer.LockAddress, expected lockFl
 		return
 	}
 	lock.flags &^= lockUpdating
-	r.clearDelegated(lock)
+	r.Delegate.clearDelegated(lock)
 	if lock.flags&(lockCombined|lockReleasing) == lockCombined {
-		r.leaveCarrier(arena.Cell(address.LockID), lock)
+		r.combiner.leaveCarrier(arena.Cell(address.LockID), lock)
 	}
 	if lock.has(lockDirty) {
 		r.markDirty(arena.Cell(address.LockID), lock)
@@ -115,7 +115,7 @@ func (r *Requester) acceptConfirmation(address peer.LockAddress, expected lockFl
 // finishUpdate finishes an update or release that the master has applied, or that no master needs.
 func (r *Requester) finishUpdate(cell arena.Cell, lock *lockRecord) {
 	if lock.has(lockCombined) {
-		r.finishMemberUpdate(cell, lock)
+		r.combiner.finishMemberUpdate(cell, lock)
 	} else {
 		r.confirmUpdate(cell, lock)
 	}
@@ -134,7 +134,7 @@ func (r *Requester) confirmUpdate(cell arena.Cell, lock *lockRecord) {
 		return
 	}
 	if lock.has(lockRegistering) {
-		r.clearDelegated(lock) // the group is unmastered
+		r.Delegate.clearDelegated(lock) // the group is unmastered
 	}
 	lock.flags &^= lockUnconfirmed | lockConfirm | lockChangedValue
 	r.deleteUnsentStore(lock)
@@ -147,6 +147,6 @@ func (r *Requester) confirmUpdate(cell arena.Cell, lock *lockRecord) {
 	case lock.has(lockHasRequest):
 		r.submitRequest(binding.group, lock.parent)
 	case lock.isCarrier(binding):
-		r.confirmMembers(cell)
+		r.combiner.confirmMembers(cell)
 	}
 }

@@ -161,7 +161,7 @@ func (r *Requester) completeRequest(chain *requestChain) {
 	id, locks := chain.binding.session, detail.getLocks()
 	r.deliverGrant(id, detail.id, request.path, locks)
 	if id == internalSession && r.getLock(locks[0]).isCarrier(chain.binding) {
-		r.grantMembers(&request, &detail)
+		r.combiner.grantMembers(&request, &detail)
 		return
 	}
 	if id == internalSession {

@@ -50,19 +50,19 @@ type Counters struct {
 type Requester struct {
 	*node.Node
 	Counters Counters
+	Delegate Delegate
 	// Waits, if not nil, is told of the waiting requests that have an owner.
 	Waits WaitObserver
 
-	output        Output
-	requests      *arena.Index
-	attachments   arena.Attachments
-	rings         rings
-	formerMembers formerMemberLog
-	ranges        rangeStore
-	sessions      sessionTable
-	reclaim       reclaimState
-	idle          node.IdleCache
-	seals         map[arena.Cell]*seal // by group
+	output      Output
+	requests    *arena.Index
+	attachments arena.Attachments
+	combiner    combiner
+	ranges      rangeStore
+	sessions    sessionTable
+	reclaim     reclaimState
+	idle        node.IdleCache
+	seals       map[arena.Cell]*seal // by group
 	// refusedSeals holds the groups whose seal lock has been refused since the last housekeeping.
 	refusedSeals map[arena.Cell]bool
 	// postponedGroups holds the groups that stay blocked until the next housekeeping.
@@ -70,12 +70,8 @@ type Requester struct {
 	// heldBackGroups holds the groups with a store for a suspect. Their cells may have been freed or reused.
 	heldBackGroups map[arena.Cell]bool
 
-	delegations map[arena.Cell]*heldDelegation // by group
-	// dueDelegations holds the groups that may have slots to return, and refusedGroups those with refused
-	// registrations.
-	dueDelegations, refusedGroups container.Queue[arena.Cell]
-	// cacheCells is the sum over the delegations.
-	cacheCells int
+	// refusedGroups holds the groups with refused registrations.
+	refusedGroups container.Queue[arena.Cell]
 
 	// inGroup and inSession are the two orders in which locks are visited.
 	inGroup, inSession traversal
@@ -96,10 +92,6 @@ type Requester struct {
 	unreservedValueCount int
 	reclaimableCount     int
 	backupCount          int
-	// memberCount counts the locks with lockCombined.
-	memberCount int
-	// releasesLazily is set during a release for which nobody can be waiting.
-	releasesLazily bool
 
 	// Scratch space that keeps the request path free of allocations.
 	event       wire.Event
@@ -119,8 +111,6 @@ func New(host *node.Node, output Output) (*Requester, error) {
 		heldBackGroups:  make(map[arena.Cell]bool),
 		refusedSeals:    make(map[arena.Cell]bool),
 		seals:           make(map[arena.Cell]*seal),
-		delegations:     make(map[arena.Cell]*heldDelegation),
-		dueDelegations:  container.NewQueue[arena.Cell](host.Memory.HeapBytes),
 		refusedGroups:   container.NewQueue[arena.Cell](host.Memory.HeapBytes),
 		passes:          make(map[arena.Cell]*pass),
 		blocked:         network.NewWaitQueue[arena.Cell](host.Network),
@@ -148,7 +138,8 @@ func New(host *node.Node, output Output) (*Requester, error) {
 		return nil, err
 	}
 	r.ranges = rangeStore{Cells: host.Cells, Attachments: r.attachments, Tag: store.TagRange}
-	r.rings = rings{host.Cells, r.attachments}
+	r.combiner = combiner{Node: host, requester: r, rings: rings{host.Cells, r.attachments}}
+	r.Delegate = newDelegate(r)
 	r.registerHandlers(&host.Router)
 	return r, nil
 }
@@ -161,8 +152,8 @@ func (r *Requester) registerHandlers(router *peer.Router) {
 	peer.Handle(router, r.handleValue)
 	peer.Handle(router, r.handleValueBackup)
 	peer.Handle(router, r.handleSeal)
-	peer.Handle(router, r.handleDelegation)
-	peer.Handle(router, r.handleRecall)
+	peer.Handle(router, r.Delegate.handleDelegation)
+	peer.Handle(router, r.Delegate.handleRecall)
 	peer.Handle(router, r.handleRegistrationRefused)
 	peer.Handle(router, r.handleUpdated)
 	peer.HandleFrequent(router, r.handleReleased)

@@ -38,7 +38,7 @@ func (r *Requester) findGrantedSeal(groupCell arena.Cell) *seal {
 func (r *Requester) redirectRequest(groupCell, cell arena.Cell) {
 	id := r.getBinding(r.getDetail(r.getRequest(cell).detail).binding).session
 	if id == internalSession {
-		r.dissolveCarrier(groupCell, r.getDetail(r.getRequest(cell).detail).locks[0])
+		r.combiner.dissolveCarrier(groupCell, r.getDetail(r.getRequest(cell).detail).locks[0])
 		return
 	}
 	if r.findGrantedSeal(groupCell) != nil {
@@ -125,7 +125,7 @@ func (r *Requester) leaveParent(key []byte) {
 func (r *Requester) releaseUnusedSeal(groupCell arena.Cell) {
 	held := r.findGrantedSeal(groupCell)
 	if held != nil && held.childCount == 0 && r.getLocation(groupCell).requests == 0 &&
-		r.delegations[groupCell] == nil {
+		r.Delegate.delegations[groupCell] == nil {
 		if r.BeforeSealRelease != nil {
 			r.BeforeSealRelease()
 		}
