@@ -161,13 +161,17 @@ func TestLargeGroupGrowsAndStaysRecoverable(t *testing.T) {
 }
 
 func TestIdleDelegatesDoNotFillTheirMaster(t *testing.T) {
-	const nodeCount, groupCount = 8, 40
+	const nodeCount, groupCount, lockCount = 8, 40, 700
 	c := newTestCluster(t, nodeCount, 8<<20, firstNodeMasters)
 	request := wire.Request{Modes: selectWrite(resource.PR), Flags: wire.FlagAllowDelegation}
 	for index := range groupCount * (nodeCount - 1) {
-		c.lockFiles(1+index/groupCount, 1, request, 700, func(file int) []byte {
-			return fmt.Appendf(nil, "/shot/%d/a.%02d", index%groupCount, file%100)
-		})
+		nodeIndex, name := 1+index/groupCount, fmt.Sprintf("/shot/%d/a.00", index%groupCount)
+		c.acquireDelegation(nodeIndex, name)
+		previousCount := c.engines[nodeIndex].CountDelegatedGrants()
+		c.lockFiles(nodeIndex, 1, request, lockCount, func(int) []byte { return []byte(name) })
+		if count := c.engines[nodeIndex].CountDelegatedGrants() - previousCount; count != lockCount {
+			t.Fatalf("node %d has granted %d locks on %s as a delegate, expected %d", nodeIndex+1, count, name, lockCount)
+		}
 	}
 	c.runFor(time.Minute)
 	c.lock(0, 1, []byte("unrelated"), resource.EX, 0)
