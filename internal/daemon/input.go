@@ -71,7 +71,7 @@ func (c *client) canHandle(request *wire.Request) bool {
 	case wire.RequestAdmin:
 		return !c.mustDelayAdminCall(request)
 	case wire.RequestLock:
-		if !c.mustDeferLock() || c.canDeferRequest() || c.hasHungUp() {
+		if !c.mustDeferLock() || c.canDeferRequest() && !c.isHeldReplay(request) || c.hasHungUp() {
 			return true
 		}
 		c.requestSession()
@@ -156,6 +156,10 @@ func (c *client) trackAnswer(event *wire.Event) (isRequested bool) {
 	}
 	c.discardSavedLocks()
 	request, isPending := c.pending.findRequest(event.ID)
+	if !isPending && c.pending.heldReplayCount > 0 {
+		c.trackHeldReplayAnswer(event)
+		return true
+	}
 	if !isPending {
 		panic(fmt.Sprintf("session %d: event type %d for unknown request %d", c.session, event.Type, event.ID))
 	}

@@ -38,6 +38,8 @@ type pendingRequest struct {
 // pendingRequests holds the unanswered requests of one client.
 type pendingRequests struct {
 	requestTable
+	// heldReplayCount is the number of unanswered replays of held locks, which are not in the table.
+	heldReplayCount int
 	// maxAnswerLength is the most output that one of the requests can cause.
 	maxAnswerLength int
 	// arrivals has one element for each second in which some of the requests arrived, in ascending order.
@@ -49,12 +51,10 @@ type arrivalCount struct {
 	count     int
 }
 
+func (p *pendingRequests) countUnanswered() int { return p.count + p.heldReplayCount }
+
 func (p *pendingRequests) addRequest(request *wire.Request, added pendingRequest) {
-	indexedLimit := maxCopiedCount
-	if request.Replay != nil {
-		indexedLimit = maxReplayCopiedCount
-	}
-	p.insertRequest(request.ID, added, indexedLimit)
+	p.insertRequest(request.ID, added)
 	p.maxAnswerLength = max(p.maxAnswerLength, computeAnswerLength(request))
 	last := len(p.arrivals) - 1
 	if last >= 0 && compareArrivalSecond(p.arrivals[last], added.arrivalTime) == 0 {
@@ -66,7 +66,7 @@ func (p *pendingRequests) addRequest(request *wire.Request, added pendingRequest
 
 func (p *pendingRequests) removeRequest(id uint32, removed pendingRequest) {
 	p.deleteRequest(id)
-	if p.count == 0 {
+	if p.countUnanswered() == 0 {
 		p.maxAnswerLength = 0
 	}
 	index := len(p.arrivals) - 1
@@ -93,7 +93,7 @@ func (p *pendingRequests) getLongestWait(now time.Duration) time.Duration {
 
 // countBytes includes the answers, so that a client that does not read them has already paid for their buffers.
 func (p *pendingRequests) countBytes() int64 {
-	return int64(p.peakCount*pendingRequestBytes + p.count*p.maxAnswerLength)
+	return int64(p.peakCount*pendingRequestBytes + p.countUnanswered()*p.maxAnswerLength)
 }
 
 // computeAnswerLength returns the length of the events that a successful request causes.

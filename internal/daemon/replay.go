@@ -264,7 +264,7 @@ func (d *Daemon) checkAwaitedSessions(exited []*inheritedSession) (awaited []*in
 // isWaitingForCluster reports whether the client waits for a master, or for its record in the registry.
 func (s *inheritedSession) isWaitingForCluster() bool {
 	c := s.client
-	return c != nil && !c.isDisconnected && (c.pending.count > c.resumption.ticketCount || c.resumption.phase == resumptionRequested)
+	return c != nil && !c.isDisconnected && (c.pending.countUnanswered() > c.resumption.ticketCount || c.resumption.phase == resumptionRequested)
 }
 
 // isWaitingForMemory ends one failure_timeout before the replay would fail, so that the client is evicted instead.

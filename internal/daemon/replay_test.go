@@ -38,14 +38,14 @@ func TestUnansweredReplaysOfHeldLocksAreLimitedByTheCap(t *testing.T) {
 	replayer := &client{daemon: node, connection: new(eventloop.Connection)}
 	replayer.hasSession, replayer.pipeliningEndTime, replayer.resumption.phase = true, activityTimeout, resumptionReplaying
 	for unansweredCount, expected := range map[int]int{0: 256, 200: 56, 256: 0} {
-		replayer.pending.count = unansweredCount
+		replayer.pending.heldReplayCount = unansweredCount
 		if allowance := replayer.getLockAllowance(replayLimits.windowCount); allowance != expected {
 			t.Errorf("with %d unanswered replays the allowance is %d, expected %d", unansweredCount, allowance, expected)
 		}
 	}
 	node.scheduler.pressure = fakePressure(false)
-	if replayer.pending.count = 256; replayer.getLockAllowance(replayLimits.windowCount) != 768 {
-		t.Errorf("below the shed watermark the allowance is %d, expected 768", replayer.getLockAllowance(replayLimits.windowCount))
+	if replayer.pending.heldReplayCount = 256; replayer.getLockAllowance(replayLimits.windowCount) != 3840 {
+		t.Errorf("below the shed watermark the allowance is %d, expected 3840", replayer.getLockAllowance(replayLimits.windowCount))
 	}
 	replayer.pending.count, replayer.resumption.ticketCount = 1000, 1000
 	if replayer.getLockAllowance(replayLimits.windowCount) == 0 {

@@ -5,8 +5,6 @@ const (
 	pendingRequestBytes = 48
 	// maxCopiedCount is the most entries that one step of the loop copies.
 	maxCopiedCount = 4096
-	// maxReplayCopiedCount takes its place for a replay, during which the node serves no other request of its clients.
-	maxReplayCopiedCount = 1 << 17
 )
 
 // requestTable maps a client's request IDs to its unanswered requests. A client may choose
@@ -34,11 +32,10 @@ func (t *requestTable) findRequest(id uint32) (request pendingRequest, isPending
 	return request, isPending
 }
 
-// insertRequest indexes IDs below indexedLimit.
-func (t *requestTable) insertRequest(id uint32, request pendingRequest, indexedLimit int) {
+func (t *requestTable) insertRequest(id uint32, request pendingRequest) {
 	t.count++
 	t.peakCount = max(t.peakCount, t.count)
-	if int(id) < min(2*t.peakCount, indexedLimit) { // The Go client's confirmed releases take IDs too.
+	if int(id) < min(2*t.peakCount, maxCopiedCount) { // The Go client's confirmed releases take IDs too.
 		for len(t.indexed) <= int(id) {
 			t.indexed = append(t.indexed, pendingRequest{})
 		}
@@ -76,11 +73,11 @@ func (t *requestTable) compact() {
 	var compacted requestTable
 	for id, request := range t.indexed {
 		if request.arrivalTime != 0 {
-			compacted.insertRequest(uint32(id), request, maxCopiedCount)
+			compacted.insertRequest(uint32(id), request)
 		}
 	}
 	for id, request := range t.hashed {
-		compacted.insertRequest(id, request, maxCopiedCount)
+		compacted.insertRequest(id, request)
 	}
 	*t = compacted
 }

@@ -23,7 +23,7 @@ func TestRequestTableAgreesWithAMap(t *testing.T) {
 			table.updateRequest(id, request)
 			model[id] = request
 		case isGrowing:
-			table.insertRequest(id, request, maxCopiedCount)
+			table.insertRequest(id, request)
 			model[id] = request
 		case isPending:
 			table.deleteRequest(id)

@@ -8,8 +8,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
+
+// replayReadLength gives an iteration of the loop over a thousand replays, for which it writes once to each peer.
+const replayReadLength = 128 << 10
 
 type resumptionPhase uint8
 
@@ -38,11 +42,15 @@ func (c *client) handleResumptionRequest(request *wire.Request) {
 	case state.phase == resumptionReplaying && request.Type == wire.RequestEndReplay:
 		if state.phase = resumptionEnded; state.proxy != nil {
 			state.proxy.markReady()
+		} else if c.connection != nil {
+			c.connection.SetReadLength(eventloop.ClientOptions.ReadLength)
 		}
 	case state.phase == resumptionReplaying && request.Replay != nil && state.proxy != nil:
 		state.proxy.handleClaim(request)
 	case state.phase == resumptionReplaying && request.Replay != nil && state.session.isInventedLock(request):
 		c.failRequest(request.ID, wire.StatusLost, errNotHeld)
+	case c.isHeldReplay(request):
+		c.submitHeldReplay(request)
 	case state.phase == resumptionReplaying && request.Replay != nil:
 		if request.Replay.Ticket != 0 {
 			state.ticketCount++
@@ -50,6 +58,37 @@ func (c *client) handleResumptionRequest(request *wire.Request) {
 		c.handleOperation(request)
 	default:
 		c.closeWithError(fmt.Errorf("request type %d is out of order in a resumption", request.Type))
+	}
+}
+
+// isHeldReplay reports whether request replays held locks to the engine. It is then neither deferred nor recorded.
+func (c *client) isHeldReplay(request *wire.Request) bool {
+	return request.Replay != nil && request.Replay.Ticket == 0 && request.Type == wire.RequestLock &&
+		c.resumption.phase == resumptionReplaying && c.resumption.proxy == nil
+}
+
+func (c *client) submitHeldReplay(request *wire.Request) {
+	if c.hasHungUp() {
+		return
+	}
+	c.pending.heldReplayCount++
+	c.pending.maxAnswerLength = max(c.pending.maxAnswerLength, computeAnswerLength(request))
+	c.daemon.scheduler.turn.startedCount++
+	c.submitRequest(request)
+}
+
+// trackHeldReplayAnswer is trackAnswer for a request that is not in the table. If a client has used one ID for a held
+// lock and for a waiter, their events are exchanged, and the counts still end at zero.
+func (c *client) trackHeldReplayAnswer(event *wire.Event) {
+	if event.Type == wire.EventQueued {
+		return
+	}
+	if event.Type == wire.EventGranted {
+		c.heldCount += int(event.GrantCount)
+	}
+	c.daemon.scheduler.idleTurnCount = 0
+	if c.pending.heldReplayCount--; c.pending.heldReplayCount == 0 {
+		c.updateCharges()
 	}
 }
 
@@ -88,7 +127,9 @@ func (c *client) acceptResumption() {
 		c.closeWithError(fmt.Errorf("the session belongs to an earlier process with the ID %d", c.pid))
 		return
 	}
-	c.resumption.phase = resumptionReplaying
+	if c.resumption.phase = resumptionReplaying; c.connection != nil && c.resumption.proxy == nil {
+		c.connection.SetReadLength(replayReadLength)
+	}
 	if c.mount != nil {
 		c.mount.lacksHolders = c.mount.id != mountlink.IOSession
 	}
@@ -145,5 +186,5 @@ func (c *client) PrepareClose(descriptor int) {
 
 // hasLockState reports whether the client holds a lock, or awaits one or the confirmation of a release.
 func (c *client) hasLockState() bool {
-	return c.heldCount+c.releasingCount > 0 || c.hasSession && c.pending.count > 0
+	return c.heldCount+c.releasingCount > 0 || c.hasSession && c.pending.countUnanswered() > 0
 }

@@ -40,7 +40,7 @@ var (
 	// throughputLimits keep an iteration below a millisecond, and the engine's queue at a few.
 	throughputLimits = pipelineLimits{windowCount: 2048, iterationCount: 256, deferredBytes: 16 << 10}
 	// replayLimits apply while all clients wait for the end of a replay.
-	replayLimits = pipelineLimits{windowCount: 4096, iterationCount: 1024, deferredBytes: 16 << 10}
+	replayLimits = pipelineLimits{windowCount: 4096, iterationCount: 4096, deferredBytes: 16 << 10}
 	// latencyLimits apply while there is an interactive client to protect.
 	latencyLimits = pipelineLimits{windowCount: 128, iterationCount: 32, deferredBytes: 16 << 10}
 	// pressureLimits apply while a node is about to refuse locks and is shedding groups. A delay serves a

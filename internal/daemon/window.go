@@ -13,10 +13,10 @@ const (
 	// A request counts as in flight for at most two periods, so that those which
 	// wait for a stalled master do not stop the ones for other masters.
 	inFlightPeriod = 5 * time.Millisecond
-	// A replay is in flight only briefly too, so the number of unanswered ones follows the round trip. A client has one for each
-	// capBytesPerReplay bytes of the cap at most. Above the shed watermark it has one for each capBytesPerTightReplay
-	// and at most maxTightReplayCount, so that they leave the memory reserve to their groups.
-	capBytesPerReplay      = 16 << 10
+	// A client has at most one unanswered replay of held locks for each capBytesPerReplay bytes of the cap. Each takes about 250.
+	// Above the shed watermark it has one for each capBytesPerTightReplay and at most maxTightReplayCount, so that they leave the
+	// memory reserve to their groups. No other window applies, so their number follows the round trip.
+	capBytesPerReplay      = 4 << 10
 	capBytesPerTightReplay = 64 << 10
 	maxTightReplayCount    = 3584
 )
@@ -65,15 +65,12 @@ func (c *client) getLockAllowance(windowCount int) int {
 		return 0
 	case c.connection == nil || !c.isPipelining():
 		return math.MaxInt
+	case c.resumption.phase == resumptionReplaying && c.resumption.ticketCount == 0:
+		return max(c.daemon.computeReplayLimit()-c.pending.countUnanswered(), 0)
 	}
 	s, period := &c.daemon.scheduler, getPeriod(c.daemon.now)
 	ownCount, shareCount := c.inFlight.getCount(period), windowCount/(s.queue.Len()+1)
-	allowance := max(min(shareCount-ownCount, windowCount-s.inFlight.getCount(period)), minWindowCount-ownCount, 0)
-	if c.resumption.phase == resumptionReplaying && c.resumption.ticketCount == 0 {
-		unansweredCount := c.pending.count - c.deferred.count
-		return min(allowance, max(c.daemon.computeReplayLimit()-unansweredCount, 0))
-	}
-	return allowance
+	return max(min(shareCount-ownCount, windowCount-s.inFlight.getCount(period)), minWindowCount-ownCount, 0)
 }
 
 // computeReplayLimit returns the number of unanswered replays of held locks that one client may have in the engine.

@@ -76,10 +76,10 @@ func (e *Engine) ListLocks(cursor int, filter *wire.LockFilter, collector reques
 }
 
 // FinishReplay says that each client of the node's predecessor has ended its replay or has exited.
-func (e *Engine) FinishReplay() { e.requester.FinishReplay() }
+func (e *Engine) FinishReplay() { e.requester.Replayer.Finish() }
 
 // IsReplayFinished reports whether the predecessor can leave the view.
-func (e *Engine) IsReplayFinished() bool { return e.requester.IsReplayFinished() }
+func (e *Engine) IsReplayFinished() bool { return e.requester.Replayer.IsFinished() }
 
 // AppendReplays appends the replay of a session's locks and requests to frames, unless that exceeds maxLength.
 func (e *Engine) AppendReplays(frames []byte, id SessionID, maxLength int) (result []byte, isComplete bool) {

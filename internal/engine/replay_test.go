@@ -208,7 +208,7 @@ func TestSealAmidReplayedWaitersKeepsTheirTickets(t *testing.T) {
 	c.expectEvents(wire.EventGranted, len(recorded.held))
 
 	successor, master := c.engines[successorIndex], c.engines[0]
-	for successor.FinishReplay(); successor.requester.CanSubmitReplays(); {
+	for successor.FinishReplay(); successor.requester.Replayer.CanSubmit(); {
 		successor.Run()
 		c.transfer(successor, master)
 		master.Run()
@@ -258,5 +258,88 @@ func TestSealReleaseIsReportedBeforehand(t *testing.T) {
 	}
 	if !slices.Equal(sealCounts, []int{1}) {
 		t.Errorf("BeforeSealRelease saw the seal counts %v, expected [1]", sealCounts)
+	}
+}
+
+// recordFrames has the engine at index 1 lock frameCount frames of one group.
+func (c *testCluster) recordFrames(frameCount int) []wire.Request {
+	var recorded recordedRequests
+	for frame := range frameCount {
+		c.lockAndRecord(1, fmt.Sprintf("/shot/frame.10%02d.exr", frame), resource.EX, &recorded)
+	}
+	return recorded.held
+}
+
+func TestLocksOfAGroupAreReplayedInOneMessage(t *testing.T) {
+	const frameCount, maxBytesPerLock = 100, 20 // A message of its own has 55.
+	c := newTestCluster(t, 2, 8<<20, firstNodeMasters)
+	replays := c.recordFrames(frameCount)
+	successorIndex := c.replaceNode(1)
+	c.advanceTime(time.Second)
+	links, master := c.engines[successorIndex].node.Network, c.engines[0].node.Self
+	startOffset := links.GetMessageEndOffset(master)
+	for _, request := range replays {
+		c.send(successorIndex, request)
+	}
+	for _, event := range c.expectEvents(wire.EventGranted, frameCount) {
+		if expected := replays[event.ID].Replay.Sequences[resource.Write]; event.Grants[0].Sequence != expected {
+			t.Fatalf("replay %d has sequence number %d, expected %d", event.ID, event.Grants[0].Sequence, expected)
+		}
+	}
+	if length := links.GetMessageEndOffset(master) - startOffset; length > frameCount*maxBytesPerLock {
+		t.Errorf("the replay of %d locks took %d bytes, expected at most %d for each", frameCount, length, maxBytesPerLock)
+	}
+}
+
+func TestInventedLockInABatchFailsAlone(t *testing.T) {
+	const frameCount, inventedID = 10, 4
+	c := newTestCluster(t, 2, 8<<20, firstNodeMasters)
+	replays := c.recordFrames(frameCount)
+	replays[inventedID].Name = []byte("/shot/frame.1099.exr")
+	successorIndex := c.replaceNode(1)
+	c.advanceTime(time.Second)
+	for _, request := range replays {
+		c.send(successorIndex, request)
+	}
+	events := c.exchange()
+	for _, event := range events {
+		if (event.Status == wire.StatusLost) != (event.ID == inventedID) || (event.Type == wire.EventGranted) == (event.ID == inventedID) {
+			t.Errorf("replay %d got the event %+v, expected a loss only for replay %d", event.ID, event, inventedID)
+		}
+	}
+	if len(events) != frameCount {
+		t.Errorf("%d replays got %d events", frameCount, len(events))
+	}
+}
+
+func TestClosedSessionWithdrawsItsBatch(t *testing.T) {
+	for _, isSent := range []bool{false, true} {
+		c := newTestCluster(t, 2, 8<<20, firstNodeMasters)
+		replays := c.recordFrames(10)
+		successorIndex := c.replaceNode(1)
+		successor := c.engines[successorIndex]
+		c.advanceTime(time.Second)
+		c.send(successorIndex, replays[0])
+		c.expectEvent(wire.EventGranted)
+		for _, request := range replays[1:] {
+			c.send(successorIndex, request)
+		}
+		for isSent && successor.requester.Replayer.CanSubmit() {
+			successor.Run()
+		}
+		successor.CloseSession(1)
+		successor.FinishReplay()
+		c.advanceTime(time.Second)
+		if err := successor.requester.CheckAccounting(); err != nil || !successor.IsReplayFinished() || successor.requester.Counters.ClientLocks != 0 {
+			t.Errorf("isSent %t: %d locks remain, and IsReplayFinished is %t: %v",
+				isSent, successor.requester.Counters.ClientLocks, successor.IsReplayFinished(), err)
+		}
+		expectedCount := int64(len(replays) - 1) // the predecessor's
+		if isSent {
+			expectedCount = 0
+		}
+		if count := int64(c.engines[0].master.Table.CountResources()); count != expectedCount {
+			t.Errorf("isSent %t: the master has %d resources, expected %d", isSent, count, expectedCount)
+		}
 	}
 }

@@ -60,8 +60,8 @@ func (e *Engine) listForegroundTasks(turns *turnOrder) {
 	if turns.takeTurn(r.CanSendInquiries()) {
 		r.SendInquiries()
 	}
-	if turns.takeTurn(r.CanSubmitReplays()) {
-		r.SubmitReplays()
+	if turns.takeTurn(r.Replayer.CanSubmit()) {
+		r.Replayer.Submit()
 	}
 	if turns.takeTurn(r.CanResumeExpedited()) {
 		r.ResumeExpedited()

@@ -15,11 +15,11 @@ import (
 const (
 	// replayWindowCount bounds the unanswered replays, and replayBatchCount those encoded in one critical section.
 	// The daemon reads only as many as its round trips and its memory call for.
-	replayWindowCount = 1 << 17
-	replayBatchCount  = 512
+	replayWindowCount = 1 << 19
+	replayBatchCount  = 1024
 	// lastingFlags are the flags of a lock request that apply as long as the lock is held.
 	lastingFlags = wire.FlagNotify | wire.FlagNotifyTry | wire.FlagValue | wire.FlagReclaimable
-	// The key of a replay of held locks is the index of their record, followed by one bit for each Kind.
+	// The request ID of a replay of held locks, its key, is the index of their record, followed by one bit for each Kind.
 	replayKindMask = 1<<KindCount - 1
 )
 
@@ -31,14 +31,20 @@ type heldReplay struct {
 	// hasEnded is set once no more answers are read.
 	hasEnded bool
 
+	// nextIndex is the first record that is not sent. unansweredCount includes the replays that are being written.
 	nextIndex       uint32
 	unansweredCount int
-	// keys is indexed by request ID, and is zero for one in freeIDs. The daemon finds low IDs without hashing.
-	keys, freeIDs []uint32
 	// refusedKeys are sent again after retryDelay.
 	refusedKeys []uint32
 	retryDelay  time.Duration
+}
+
+// heldEncoder encodes replays of held locks.
+type heldEncoder struct {
 	output      []byte
+	replayCount int
+	message     wire.Request
+	replay      wire.Replay
 }
 
 // replaySession returns nil after EventResumed.
@@ -113,6 +119,7 @@ func (h *heldReplay) hasUnsent(recordCount uint32) bool {
 func (p *replayer) sendHeldLocks(held *heldReplay, connection io.Writer, recordCount uint32) {
 	held.mutex.Lock()
 	defer held.mutex.Unlock()
+	var encoder heldEncoder
 	for !held.hasEnded {
 		switch delay := held.retryDelay; {
 		case !held.hasUnsent(recordCount), held.unansweredCount >= replayWindowCount, delay > 0 && held.unansweredCount > 0:
@@ -123,54 +130,59 @@ func (p *replayer) sendHeldLocks(held *heldReplay, connection io.Writer, recordC
 			time.Sleep(delay)
 			held.mutex.Lock()
 		default:
-			p.encodeBatch(held)
+			refusedKeys, firstIndex := held.refusedKeys, held.nextIndex
+			held.mutex.Unlock()
+			endIndex := p.encodeBatch(&encoder, refusedKeys, firstIndex)
+			held.mutex.Lock()
+			held.refusedKeys, held.nextIndex = held.refusedKeys[len(refusedKeys):], endIndex
+			held.unansweredCount += encoder.replayCount
 			held.changed.Broadcast()
 			held.mutex.Unlock()
-			_, _ = connection.Write(held.output) // The read then fails too.
+			_, _ = connection.Write(encoder.output) // The read then fails too.
 			held.mutex.Lock()
 		}
 	}
 }
 
-// encodeBatch fills held.output. After Close it skips the remaining locks, which releases them.
-func (p *replayer) encodeBatch(held *heldReplay) {
+// encodeBatch fills encoder with the replays of refusedKeys and of some records from firstIndex on, and returns the index
+// of the next. After Close it skips the remaining locks, which releases them.
+func (p *replayer) encodeBatch(encoder *heldEncoder, refusedKeys []uint32, firstIndex uint32) (endIndex uint32) {
 	c := p.client
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	held.output = held.output[:0]
+	encoder.output, encoder.replayCount = encoder.output[:0], 0
 	if c.err != nil {
-		held.nextIndex, held.refusedKeys = p.paused.recordCount, nil
-		return
+		return p.paused.recordCount
 	}
-	for _, key := range held.refusedKeys {
-		p.encodeHeldLocks(held, key)
+	for _, key := range refusedKeys {
+		p.encodeHeldLocks(encoder, key)
 	}
-	held.refusedKeys = nil
-	for endIndex := min(held.nextIndex+replayBatchCount, p.paused.recordCount); held.nextIndex < endIndex; held.nextIndex++ {
+	endIndex = min(firstIndex+replayBatchCount, p.paused.recordCount)
+	for index := firstIndex; index < endIndex; index++ {
 		var kinds uint32
-		for kind, lock := range c.records.getRecord(held.nextIndex).locks {
+		for kind, lock := range &c.records.getRecord(index).locks {
 			switch {
 			case lock == nil:
 			case p.paused.converting[lock]:
-				p.encodeHeldLocks(held, held.nextIndex<<KindCount|1<<kind)
+				p.encodeHeldLocks(encoder, index<<KindCount|1<<kind)
 			default:
 				kinds |= 1 << kind
 			}
 		}
 		if kinds != 0 {
-			p.encodeHeldLocks(held, held.nextIndex<<KindCount|kinds)
+			p.encodeHeldLocks(encoder, index<<KindCount|kinds)
 		}
 	}
+	return endIndex
 }
 
-// encodeHeldLocks appends the replay that key names. The caller holds the mutex.
-func (p *replayer) encodeHeldLocks(held *heldReplay, key uint32) {
-	record := p.client.records.getRecord(key >> KindCount)
-	var message wire.Request
-	replay := wire.Replay{AreValuesConfirmed: !p.client.session.isInherited}
-	decodeOwnRequest(record.frame, &message)
-	message.ID, message.Flags, message.Replay = held.allocateID(key), message.Flags&lastingFlags, &replay
-	for index, kind := range protocolKinds {
+// encodeHeldLocks appends the replay that key names. The caller holds the client's mutex.
+func (p *replayer) encodeHeldLocks(encoder *heldEncoder, key uint32) {
+	record, message, replay := p.client.records.getRecord(key>>KindCount), &encoder.message, &encoder.replay
+	decodeOwnRequest(record.frame, message)
+	*replay = wire.Replay{AreValuesConfirmed: !p.client.session.isInherited}
+	message.ID, message.Flags, message.Replay = key, message.Flags&lastingFlags, replay
+	for index, kind := range &protocolKinds {
 		message.Modes[index] = resource.NoMode
 		if lock := record.locks[kind]; key&(1<<kind) != 0 {
 			message.Modes[index] = cmp.Or(p.paused.modes[lock], lock.Mode()).ToProtocol()
@@ -181,30 +193,17 @@ func (p *replayer) encodeHeldLocks(held *heldReplay, key uint32) {
 			}
 		}
 	}
-	held.output = message.Append(held.output)
-}
-
-func (h *heldReplay) allocateID(key uint32) uint32 {
-	if len(h.freeIDs) == 0 {
-		h.freeIDs, h.keys = append(h.freeIDs, uint32(len(h.keys))), append(h.keys, 0)
-	}
-	id := h.freeIDs[len(h.freeIDs)-1]
-	h.freeIDs, h.keys[id] = h.freeIDs[:len(h.freeIDs)-1], key
-	h.unansweredCount++
-	return id
+	encoder.output = message.Append(encoder.output)
+	encoder.replayCount++
 }
 
 func (p *replayer) handleHeldEvent(held *heldReplay, frame []byte) error {
-	event := &p.event
-	var key uint32
-	if uint64(event.ID) < uint64(len(held.keys)) {
-		key = held.keys[event.ID]
-	}
+	event, key := &p.event, p.event.ID
 	switch {
 	case event.Type != wire.EventGranted && event.Type != wire.EventFailed:
 		p.events = append(p.events, frame...)
 		return nil
-	case key == 0:
+	case key&replayKindMask == 0 || key>>KindCount >= uint32(len(p.handles)):
 		return fmt.Errorf("%w: event type %d names the unknown request %d", wire.ErrMalformed, event.Type, event.ID)
 	case event.Type == wire.EventFailed && event.Status == wire.StatusMemoryLimit:
 		held.refusedKeys = append(held.refusedKeys, key)
@@ -215,13 +214,12 @@ func (p *replayer) handleHeldEvent(held *heldReplay, frame []byte) error {
 		return fmt.Errorf("%w: request %d got %d grants", wire.ErrMalformed, event.ID, event.GrantCount)
 	default:
 		grants := event.Grants[:]
-		for _, kind := range protocolKinds {
+		for _, kind := range &protocolKinds {
 			if key&(1<<kind) != 0 {
 				p.handles[key>>KindCount][kind], grants = grants[0].Handle, grants[1:]
 			}
 		}
 	}
-	held.freeIDs, held.keys[event.ID] = append(held.freeIDs, event.ID), 0
 	held.unansweredCount--
 	return nil
 }

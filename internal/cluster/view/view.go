@@ -3,8 +3,7 @@
 package view
 
 import (
-	"cmp"
-	"slices"
+	"sort"
 )
 
 const (
@@ -90,10 +89,8 @@ func (v *View) WithWorkers(workers WorkerTable) *View {
 
 // FindMember returns the server or worker with the given id, or nil.
 func (v *View) FindMember(id MemberID) *Member {
-	index, found := slices.BinarySearchFunc(v.Members, id, func(member Member, id MemberID) int {
-		return cmp.Compare(member.ID, id)
-	})
-	if !found {
+	index := sort.Search(len(v.Members), func(index int) bool { return v.Members[index].ID >= id }) // slices.BinarySearchFunc copies each member
+	if index == len(v.Members) || v.Members[index].ID != id {
 		return v.Workers.Find(id)
 	}
 	return &v.Members[index]

@@ -83,6 +83,20 @@ func (x *Index) AppendRecords(cells []Cell, firstIndex, bucketCount int) []Cell 
 	for _, cell := range x.buckets[firstIndex:min(firstIndex+bucketCount, len(x.buckets))] {
 		cells = x.arena.AppendPrefetched(cells, cell)
 	}
+	return x.appendChains(cells, position)
+}
+
+// AppendBuckets is AppendRecords for the buckets of hashes.
+func (x *Index) AppendBuckets(cells []Cell, hashes []uint32) []Cell {
+	position := len(cells)
+	for _, hash := range hashes {
+		cells = x.arena.AppendPrefetched(cells, x.GetFirst(hash))
+	}
+	return x.appendChains(cells, position)
+}
+
+// appendChains appends the records that follow cells[position:] in their buckets.
+func (x *Index) appendChains(cells []Cell, position int) []Cell {
 	for ; position < len(cells); position++ {
 		cells = x.arena.AppendPrefetched(cells, x.GetNext(cells[position]))
 	}

@@ -66,6 +66,7 @@ type Table struct {
 	value      resource.Value // the result of GetValue
 	loadedName []byte
 	builtName  []byte
+	prefetch   prefetchList
 
 	// pausedSearches has the resources with a paused search among ranges, by the cell of their rangeIndexRecord.
 	pausedSearches map[arena.Cell]*pausedSearches

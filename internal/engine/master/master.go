@@ -93,6 +93,8 @@ type Master struct {
 	entryWriter peer.EntryWriter
 	entry       peer.Entry
 	cachedDepth cachedDepth
+	// adoptedLocks holds the locks of one Replay until they are announced.
+	adoptedLocks []arena.Cell
 }
 
 // New returns the master of host, and registers its message handlers there.

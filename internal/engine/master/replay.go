@@ -21,6 +21,7 @@ type adoption struct {
 	*peer.Replay
 	owner, predecessor view.MemberID
 	cell               arena.Cell
+	partial            *rebuild // nil unless the copy is partial
 	// isRebuilt is set for a partial copy that lacks the predecessor's records.
 	isRebuilt bool
 	// isUndecided is set if the search for a waiter's position needs another step.
@@ -38,30 +39,86 @@ func (m *Master) handleReplay(sender view.MemberID, message peer.Replay) {
 	if groupCopy == nil {
 		return
 	}
-	current := adoption{Replay: &message, owner: sender, predecessor: m.FindPredecessor(sender), cell: cell}
-	partial, file := m.findPartial(cell), message.Acquisition.File
-	current.isRebuilt = partial != nil && slices.Contains(partial.awaited, current.predecessor)
+	current := adoption{Replay: &message, owner: sender, predecessor: m.FindPredecessor(sender), cell: cell, partial: m.findPartial(cell)}
+	current.isRebuilt = current.partial != nil && slices.Contains(current.partial.awaited, current.predecessor)
 	answer := peer.Answer{LockAddress: peer.LockAddress{Reference: message.Reference, LockID: message.Acquisition.Items[0].LockID}}
 	answer.SetMode(&message.Acquisition, message.Acquisition.Items[0].Mode)
-	switch {
-	case message.HasSavedSeal && m.canRestoreSeal(cell, groupCopy, sender):
-		answer.Outcome = peer.OutcomeWouldBlock
-	case m.IsInChild(cell, file), current.isRebuilt && partial.allowsReplaySeal() && m.isRedirected(cell, groupCopy, file):
-		answer.Outcome = peer.OutcomeRedirected
-	case current.isRebuilt && !m.hasAdoptionMemory(&current):
+	m.adoptedLocks = m.adoptedLocks[:0]
+	if !m.decideReplay(&current, groupCopy, &answer) {
 		m.stopImport(m.expandCopy(cell))
 		network.Send(m.Network, sender, peer.NotMaster{Reference: message.Reference})
 		return
+	}
+	if answer.Outcome == peer.OutcomeGranted && len(message.Batch) > 0 {
+		network.Send(m.Network, sender, peer.Adopted{LockAddress: answer.LockAddress, Count: m.adoptBatch(current, groupCopy)})
+	}
+	m.sendAnswer(sender, &answer)
+	if len(m.adoptedLocks) == 0 {
+		return
+	}
+	previousLength := m.Cells.Len()
+	for _, lockCell := range m.adoptedLocks {
+		m.Table.Announce(lockCell)
+	}
+	if m.chargeCopy(cell, groupCopy, previousLength); message.Acquisition.Options&peer.OptionValue != 0 {
+		m.protectValues(cell)
+	}
+}
+
+// adoptBatch adopts the replays in the batch of current up to the first that needs an answer of its own, and returns their number.
+func (m *Master) adoptBatch(current adoption, groupCopy *Copy) (count uint16) {
+	batch := current.Batch
+	current.Replay = &peer.Replay{Reference: current.Reference}
+	m.prefetchBatch(&current, batch)
+	for ; len(batch) > 0; count++ {
+		var answer peer.Answer
+		rest, isValid := current.ReadFromBatch(batch)
+		if batch = rest; !isValid || !m.decideReplay(&current, groupCopy, &answer) || answer.Outcome != peer.OutcomeGranted {
+			break
+		}
+	}
+	return count
+}
+
+// prefetchBatch overlaps the cache misses of a batch's searches. It overwrites current.Replay.
+func (m *Master) prefetchBatch(current *adoption, batch []byte) {
+	if !m.Table.ShouldPrefetch() {
+		return
+	}
+	for len(batch) > 0 {
+		rest, isValid := current.ReadFromBatch(batch)
+		if batch = rest; !isValid {
+			break
+		}
+		m.Table.AddPrefetchedFile(current.cell, current.Acquisition.File.Index)
+		for index := range current.Acquisition.ItemCount {
+			m.Table.AddPrefetchedLock(current.owner, current.Acquisition.Items[index].LockID)
+			m.Table.AddPrefetchedLock(current.predecessor, current.PreviousIDs[index])
+		}
+	}
+	m.Table.PrefetchAdded()
+}
+
+// decideReplay adopts what it can of one replay, and sets answer. It reports false, and changes nothing, if a rebuilt copy lacks the memory.
+func (m *Master) decideReplay(current *adoption, groupCopy *Copy, answer *peer.Answer) bool {
+	switch cell, partial, file := current.cell, current.partial, current.Acquisition.File; {
+	case current.HasSavedSeal && m.canRestoreSeal(cell, groupCopy, current.owner):
+		answer.Outcome = peer.OutcomeWouldBlock
+	case m.IsInChild(cell, file), current.isRebuilt && partial.allowsReplaySeal() && m.isRedirected(cell, groupCopy, file):
+		answer.Outcome = peer.OutcomeRedirected
+	case current.isRebuilt && !m.hasAdoptionMemory(current):
+		return false
 	// The old copy of an absent node that still runs would release the predecessor's locks.
 	case partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning),
 		partial != nil && len(partial.awaited) == 0, // its waiters are being sorted
-		m.IsPurging() && !m.purgeFile(cell, file), !m.hasAdoptionMemory(&current):
+		m.IsPurging() && !m.purgeFile(cell, file), !current.isRebuilt && !m.hasAdoptionMemory(current):
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitParking
 	default:
-		m.adoptLocks(&current, &answer)
-		return
+		previousLength := m.Cells.Len()
+		m.adoptLocks(current, answer)
+		m.chargeCopy(cell, groupCopy, previousLength)
 	}
-	m.sendAnswer(sender, &answer)
+	return true
 }
 
 func (a *adoption) buildRequest(index int) *locktable.Request {
@@ -98,9 +155,8 @@ func (m *Master) hasAdoptionMemory(current *adoption) bool {
 	return !current.isRebuilt
 }
 
-// adoptLocks adopts the items in order, up to the first that waits or that the predecessor did not have, and answers.
+// adoptLocks adopts the items in order, up to the first that waits or that the predecessor did not have, and adds them to m.adoptedLocks.
 func (m *Master) adoptLocks(current *adoption, answer *peer.Answer) {
-	groupCopy, previousLength := m.GetCopy(current.cell), m.Cells.Len()
 	locks, grantedCount := make([]arena.Cell, 0, resource.KindCount), 0
 	for index, item := range current.Acquisition.Items[:current.Acquisition.ItemCount] {
 		lockCell := m.adoptLock(current, index)
@@ -127,13 +183,7 @@ func (m *Master) adoptLocks(current *adoption, answer *peer.Answer) {
 	for _, lockCell := range locks[:grantedCount] {
 		m.grantAdopted(current, m.Table.GetLock(lockCell), answer)
 	}
-	m.sendAnswer(current.owner, answer)
-	for _, lockCell := range locks {
-		m.Table.Announce(lockCell)
-	}
-	if m.chargeCopy(current.cell, groupCopy, previousLength); current.Acquisition.Options&peer.OptionValue != 0 {
-		m.protectValues(current.cell)
-	}
+	m.adoptedLocks = append(m.adoptedLocks, locks...)
 }
 
 // awaitsDelegates reports whether the first grantedCount items of a waiting request cannot get their sequence numbers

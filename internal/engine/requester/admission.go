@@ -44,33 +44,22 @@ func (l *lockRequest) countCells() int {
 // the descendant that holds its file. It reports false after a refusal.
 func (r *Requester) admitRequest(hash uint32, key []byte, request *lockRequest) bool {
 	cellCount := request.countCells() + store.CountGroupCells(len(key)+resource.MaxFragmentDepth)
-	if limit := r.checkAdmission(request.owner.Session, cellCount); limit != peer.LimitNone &&
-		(request.replay == nil || !r.canAdmitReplay(cellCount)) {
-		r.reportFailure(request.owner.Session, request.id, r.recordRefusal(limit, r.Self, 0))
-		return false
+	if request.replay == nil || !r.Replayer.canAdmit(cellCount) {
+		if limit := r.checkAdmission(request.owner.Session, cellCount); limit != peer.LimitNone {
+			r.reportFailure(request.owner.Session, request.id, r.recordRefusal(limit, r.Self, 0))
+			return false
+		}
 	}
 	groupCell := r.findOrCreateLocation(hash, key, request.file)
 	switch {
 	case request.replay != nil:
-		r.startReplay(groupCell, r.storeRequest(groupCell, request).cell, request.replay)
+		r.Replayer.startLocks(groupCell, request)
 	case request.requestFlags&requestAllowsDelegation != 0 && r.Delegate.grantAsDelegate(groupCell, request):
 	case request.canCombine() && r.combiner.combineRequest(groupCell, request):
 	default:
 		r.startRequest(groupCell, request)
 	}
 	return true
-}
-
-// canAdmitReplay allows more than any other record gets, so that none of those can take a replay's last memory.
-func (r *Requester) canAdmitReplay(cellCount int) bool {
-	return r.Memory.CanAllocate(cellCount+store.CountHeapCells(replayCost), r.Memory.Records)
-}
-
-// countReplayReserveBytes returns the memory below the admission watermark that a successor would need to replay the
-// unanswered requests, all of which it defers at once. They first use the memory reserve, apart from the size of a large group.
-func (r *Requester) countReplayReserveBytes() int64 {
-	availableBytes := max(r.Memory.Rebuild-r.Memory.Admission-r.Memory.Group, 0)
-	return max(int64(r.requests.Len())*(replayCost+deferredReplayCost)-availableBytes, 0)
 }
 
 // checkAdmission returns the limit that cellCount more cells of a session would exceed.
@@ -81,7 +70,7 @@ func (r *Requester) checkAdmission(id SessionID, cellCount int) peer.Limit {
 	case store.ToBytes(memory.RequesterCells+cellCount) > memory.Requester-headroom,
 		memory.IsFragmentedAt(memory.Requester - headroom):
 		return peer.LimitRequester
-	case !memory.CanAllocate(cellCount, memory.Admission-headroom-r.countReplayReserveBytes()):
+	case !memory.CanAllocate(cellCount, memory.Admission-headroom-r.Replayer.countReserveBytes()):
 		return peer.LimitAdmission
 	case memory.ClusterExcessBytes > 0 && !memory.CanAllocate(cellCount, memory.Admission-headroom-memory.ClusterExcessBytes):
 		return peer.LimitCluster
@@ -107,7 +96,10 @@ func (r *Requester) startRequest(groupCell arena.Cell, request *lockRequest) are
 }
 
 func (r *Requester) storeRequest(groupCell arena.Cell, request *lockRequest) newRequest {
-	bindingCell := r.prepareBinding(groupCell, request)
+	return r.storeInBinding(r.prepareBinding(groupCell, request), request)
+}
+
+func (r *Requester) storeInBinding(bindingCell arena.Cell, request *lockRequest) newRequest {
 	created := r.createRequest(bindingCell, request.id, request.requestFlags)
 	created.path = request.path
 	for index, kind := 0, resource.Kind(0); index < request.lockCount; kind++ {

@@ -88,7 +88,7 @@ func (r *Requester) handleAnswer(sender view.MemberID, message *peer.Answer) {
 		return
 	}
 	cell, groupCell, request := chain.cell, chain.binding.group, chain.request
-	if r.replay.requests != nil && r.acceptReplayAnswer(groupCell, cell, message) {
+	if !r.Replayer.table.IsEmpty() && r.Replayer.acceptAnswer(sender, &chain, message) {
 		return
 	}
 	var offered *peer.DelegationRequest

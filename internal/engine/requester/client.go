@@ -87,7 +87,7 @@ func (r *Requester) handleLockRequest(id SessionID, request *wire.Request) error
 	}
 	lockCount, err := checkLockRequest(request)
 	if err == nil && request.Replay != nil {
-		err = r.checkReplay(request, lockCount)
+		err = r.Replayer.checkRequest(request, lockCount)
 	}
 	if err != nil {
 		r.rejectRequest(id, request, err)
@@ -132,7 +132,7 @@ func (r *Requester) handleConvertRequest(id SessionID, request *wire.Request) er
 	}
 	limitBytes := r.Memory.Admission - r.Memory.ClusterExcessBytes
 	if request.Replay != nil {
-		limitBytes, err = r.Memory.Rebuild, r.checkReplay(request, 0)
+		limitBytes, err = r.Memory.Rebuild, r.Replayer.checkRequest(request, 0)
 	}
 	switch {
 	case err != nil:
@@ -175,7 +175,7 @@ func (r *Requester) startConversion(lock *lockRecord, request *wire.Request) {
 		r.inquireIfDemoted(groupCell)
 	case request.Replay != nil:
 		created.flags |= requestWasSent
-		r.startReplay(groupCell, created.cell, request.Replay)
+		r.Replayer.startRequest(groupCell, created.cell, request.Replay)
 	default:
 		r.submitRequest(groupCell, created.cell)
 	}

@@ -53,7 +53,7 @@ func (r *Requester) sendRequest(chain *requestChain) bool {
 	if message.Range != nil {
 		r.Network.ChargeSlowMessage(location.master, class)
 	}
-	if r.replay.requests == nil || !r.sendReplay(location.master, class, chain.request, &message) {
+	if r.Replayer.table.IsEmpty() || !r.Replayer.sendRequest(chain, class, &message) {
 		message.Put(r.Network.Allocate(location.master, class, timing, message.Len()))
 	}
 	chain.request.state = requestInFlight

@@ -19,7 +19,7 @@ func (r *Requester) FindRequestOfLock(lockID uint32) (id SessionID, requestID ui
 
 // CheckAccounting returns an error if a counter disagrees with the records. It visits every record.
 func (r *Requester) CheckAccounting() error {
-	cellCount, heldCount := len(r.seals)*sealCells+len(r.Delegate.delegations)*delegationCells+r.Delegate.cacheCells, int64(0)
+	cellCount, heldCount := len(r.seals)*sealCells+len(r.Delegate.delegations)*delegationCells+r.Delegate.cacheCells+r.Replayer.batchedCells, int64(0)
 	for cell, tag := range r.Cells.All() {
 		switch tag {
 		case store.TagGroup:

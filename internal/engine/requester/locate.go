@@ -66,7 +66,7 @@ func (r *Requester) sendLookup(groupCell arena.Cell, group *store.Group, locatio
 	if location.requests != 0 {
 		first := r.getRequest(location.requests)
 		first.flags &^= requestInLookup
-		if location.generation.Load() == 0 && !r.isReplay(first) {
+		if location.generation.Load() == 0 && !r.Replayer.isReplay(location.requests) {
 			first.flags |= requestInLookup
 			r.fillAcquisition(&message.Acquisition, r.loadChain(new(requestChain), location.requests))
 		}

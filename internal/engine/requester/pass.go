@@ -124,7 +124,7 @@ func (r *Requester) refuseUnticketed(groupCell, cell arena.Cell, lock *lockRecor
 	r.deleteUnsentStore(lock) // a release must free the memory that the group or its shard lacks
 	if lock.has(lockHasRequest) {
 		if request := r.getRequest(lock.parent); request.ticket.Load() == 0 && request.state != requestDeferred &&
-			!r.isReplay(request) {
+			!r.Replayer.isReplay(lock.parent) {
 			limit := cmp.Or(selectFlags(hasNoCopy, peer.LimitCluster), peer.LimitDirectory)
 			directory := r.GetDirectory(r.Groups.Get(groupCell).Hash)
 			reason := r.recordRefusal(limit, directory, 0)

@@ -134,8 +134,8 @@ func (r *Requester) deleteRequest(cell arena.Cell, detail *requestDetail) {
 }
 
 func (r *Requester) freeRequest(chain *requestChain) {
-	if r.clearTicket(chain.cell, chain.request); r.replay.requests != nil {
-		r.deleteReplay(chain.cell)
+	if r.clearTicket(chain.cell, chain.request); !r.Replayer.table.IsEmpty() {
+		r.Replayer.deleteReplay(chain)
 	}
 	if chain.request.state < requestDeferred {
 		r.unlistRequest(chain.location, chain.cell)

@@ -51,6 +51,7 @@ type Requester struct {
 	*node.Node
 	Counters Counters
 	Delegate Delegate
+	Replayer Replayer
 	// Waits, if not nil, is told of the waiting requests that have an owner.
 	Waits WaitObserver
 
@@ -84,7 +85,6 @@ type Requester struct {
 	collectionsByReference map[peer.Reference]*collection
 	backoffs               backoffQueues
 	relocation             relocationState
-	replay                 replayState
 	protections            protectionState
 	unsentStores           unsentStores
 
@@ -123,9 +123,7 @@ func New(host *node.Node, output Output) (*Requester, error) {
 	r.sessions.byID = []*session{internalSession: {}}
 	r.sessions.closing = container.NewQueue[SessionID](host.Memory.HeapBytes)
 	r.inGroup.getNext, r.inSession.getNext = r.getNextInGroup, r.getNextInSession
-	for kind := range r.replay.deferred {
-		r.replay.deferred[kind] = container.NewHeap[arena.Cell](host.Memory.HeapBytes)
-	}
+	r.Replayer = newReplayer(r)
 	for level := range r.backoffs.levels {
 		r.backoffs.levels[level] = container.NewQueue[backoff](host.Memory.HeapBytes)
 	}
@@ -147,6 +145,7 @@ func New(host *node.Node, output Output) (*Requester, error) {
 func (r *Requester) registerHandlers(router *peer.Router) {
 	peer.HandleFrequent(router, r.handleAnswer)
 	peer.Handle(router, r.handleGranted)
+	peer.Handle(router, r.Replayer.handleAdopted)
 	peer.Handle(router, r.handleTicket)
 	peer.Handle(router, r.handleBlocking)
 	peer.Handle(router, r.handleValue)
@@ -175,7 +174,7 @@ func (r *Requester) Close() {
 
 // CountRequests returns the number of unanswered requests.
 func (r *Requester) CountRequests() int {
-	return r.requests.Len() - r.sessions.byID[internalSession].requestCount
+	return r.requests.Len() + r.Replayer.table.CountBatched() - r.sessions.byID[internalSession].requestCount
 }
 
 func (r *Requester) allocateCell(tag arena.Tag) arena.Cell {

@@ -60,32 +60,32 @@ func (r *Requester) ListReplayedMembers() ReplayedMembers {
 // RestoreSeals takes seals that the predecessor held at its exit, and any result of its ListReplayedMembers.
 // It is called at most once, before the first replay.
 func (r *Requester) RestoreSeals(filters map[string]resource.Filter, replayedMembers ReplayedMembers) {
-	r.replay.replayedMembers = replayedMembers
-	r.replay.savedSeals = make(map[string]*savedSeal, len(filters))
+	r.Replayer.replayedMembers = replayedMembers
+	r.Replayer.savedSeals = make(map[string]*savedSeal, len(filters))
 	for key, filter := range filters {
 		if len(filter) > 0 && len(filter) <= peer.MaxSealLength {
-			r.replay.savedSeals[key] = &savedSeal{filter: slices.Clone(filter)}
+			r.Replayer.savedSeals[key] = &savedSeal{filter: slices.Clone(filter)}
 			*r.Memory.HeapBytes += len(key) + len(filter)
 		}
 	}
 }
 
 func (r *Requester) deleteSavedSeals() {
-	for key, saved := range r.replay.savedSeals {
+	for key, saved := range r.Replayer.savedSeals {
 		*r.Memory.HeapBytes -= len(key) + len(saved.filter)
 	}
-	r.replay.savedSeals = nil
+	r.Replayer.savedSeals = nil
 }
 
 // findUnofferedSeal returns the saved seal of a group if the copy with the given reference may need it, or nil.
 func (r *Requester) findUnofferedSeal(groupCell arena.Cell, reference peer.Reference) *savedSeal {
-	if len(r.replay.savedSeals) == 0 || r.findGrantedSeal(groupCell) != nil {
+	if len(r.Replayer.savedSeals) == 0 || r.findGrantedSeal(groupCell) != nil {
 		return nil
 	}
-	saved := r.replay.savedSeals[string(r.Groups.LoadKey(r.Groups.Get(groupCell)))]
+	saved := r.Replayer.savedSeals[string(r.Groups.LoadKey(r.Groups.Get(groupCell)))]
 	// Any other member may have replayed a child's file into a copy without the seal. After its exit, no copy shows that.
 	mayHaveIgnoredSeal := func(id view.MemberID) bool {
-		return !r.Network.IsWorker(id) && !slices.Contains(r.replay.replayedMembers.Servers, id) // the master checks the workers
+		return !r.Network.IsWorker(id) && !slices.Contains(r.Replayer.replayedMembers.Servers, id) // the master checks the workers
 	}
 	if saved == nil || saved.offeredTo == reference || slices.ContainsFunc(r.Network.Replaced, mayHaveIgnoredSeal) {
 		return nil
@@ -97,7 +97,7 @@ func (r *Requester) offerSavedSeal(groupCell arena.Cell, reference peer.Referenc
 	if saved := r.findUnofferedSeal(groupCell, reference); saved != nil {
 		saved.offeredTo = reference
 		network.Send(r.Network, r.getLocation(groupCell).master, peer.SavedSeal{
-			Reference: reference, Filter: saved.filter, WorkerVersion: r.replay.replayedMembers.WorkerVersion,
+			Reference: reference, Filter: saved.filter, WorkerVersion: r.Replayer.replayedMembers.WorkerVersion,
 		})
 	}
 }

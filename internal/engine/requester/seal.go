@@ -56,7 +56,7 @@ func (r *Requester) redirectRequest(groupCell, cell arena.Cell) {
 	if r.seals[groupCell] == nil {
 		request := newInternalRequest(r.AllocateToken(), resource.SealFileIndex)
 		cellCount := sealCells + request.countCells()
-		if limit := r.checkAdmission(id, cellCount); limit != peer.LimitNone && (!r.isReplay(r.getRequest(cell)) || !r.canAdmitReplay(cellCount)) {
+		if limit := r.checkAdmission(id, cellCount); limit != peer.LimitNone && (!r.Replayer.isReplay(cell) || !r.Replayer.canAdmit(cellCount)) {
 			r.failRequest(cell, r.recordRefusal(limit, r.Self, 0))
 			return
 		}
@@ -70,7 +70,7 @@ func (r *Requester) redirectRequest(groupCell, cell arena.Cell) {
 // moveToChild starts a request again, which the seal now routes to a child.
 func (r *Requester) moveToChild(groupCell, cell arena.Cell) {
 	request, group := *r.getRequest(cell), r.Groups.Get(groupCell)
-	replay, isReplay := r.findReplay(&request)
+	replay, isReplay := r.Replayer.table.Find(cell)
 	var detail requestDetail
 	r.deleteRequest(cell, &detail)
 	first := r.getLock(detail.locks[0])
@@ -103,7 +103,8 @@ func (r *Requester) moveToChild(groupCell, cell arena.Cell) {
 
 func (r *Requester) handleSeal(_ view.MemberID, message peer.Seal) {
 	if cell, groupCell := r.findAddressedRequest(message.LockAddress, requestInFlight); cell != 0 {
-		r.seals[groupCell].filter, r.replay.hasNewSeal = slices.Clone(message.Filter), true
+		r.seals[groupCell].filter = slices.Clone(message.Filter)
+		r.Replayer.table.RecordSeal()
 	}
 }
 

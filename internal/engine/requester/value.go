@@ -25,7 +25,7 @@ const _ = uint(node.SpareCells - spareValueCount*locktable.ValueCells)
 // CanHandle reports whether HandleRequest may be called for request now. If not,
 // the caller keeps it, with the session's later requests, and asks again after the next step.
 func (r *Requester) CanHandle(request *wire.Request) bool {
-	if len(r.Network.Replaced) > 0 && r.isHeldBack(request) {
+	if len(r.Network.Replaced) > 0 && r.Replayer.isHeldBack(request) {
 		return false
 	}
 	if request.Value == nil || r.unreservedValueCount < spareValueCount {

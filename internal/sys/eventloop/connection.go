@@ -123,6 +123,13 @@ func (c *Connection) LimitSendBuffer(limitBytes int64) {
 	}
 }
 
+// SetReadLength replaces Options.ReadLength. A length above MaxReadLength enlarges the loop's buffer permanently.
+func (c *Connection) SetReadLength(length int) {
+	if c.options.ReadLength = length; length > len(c.loop.readBuffer) {
+		c.loop.readBuffer = make([]byte, length)
+	}
+}
+
 // HasUnreadOutput reports whether the other side of a Unix socket has yet to read some of what was sent.
 func (c *Connection) HasUnreadOutput() bool {
 	length, err := unix.IoctlGetInt(c.descriptor, unix.SIOCOUTQ)

@@ -34,7 +34,7 @@ var messageCases = []interface {
 	messageCase[Query]{}, messageCase[QueryMaster]{}, messageCase[QueryEntry]{}, messageCase[QueryEnd]{},
 	messageCase[Describe]{}, messageCase[Description]{}, messageCase[ProbeWaiter]{}, messageCase[ProbeHolder]{},
 	messageCase[Inquiry]{}, messageCase[Superseded]{}, messageCase[Claim]{}, messageCase[Claimed]{}, messageCase[Certificate]{}, messageCase[Handover]{},
-	messageCase[Replay]{}, messageCase[Load]{}, messageCase[RebalanceRequest]{}, messageCase[Flush]{},
+	messageCase[Replay]{}, messageCase[Adopted]{}, messageCase[Load]{}, messageCase[RebalanceRequest]{}, messageCase[Flush]{},
 }
 
 // addRoundTrip makes router store the encoding of each M that it decodes.
@@ -160,4 +160,22 @@ func FuzzMessages(f *testing.F) {
 			t.Errorf("%x is encoded as %x and then as %x", data, first, encoded)
 		}
 	})
+}
+
+func TestBatchKeepsAReplayAndRejectsTruncation(t *testing.T) {
+	expected := Replay{PreviousIDs: [...]uint32{21, 22, 0}, AreValuesConfirmed: true, Acquisition: Acquisition{
+		File:      resource.NewLeafFile([]byte("scene.ma")),
+		Items:     [...]Item{{11, resource.Meta, resource.PR}, {12, resource.Open, resource.EX}, {}},
+		ItemCount: 2, Options: OptionNotify,
+	}}
+	batch := expected.AppendToBatch(nil)
+	var actual Replay
+	if rest, isValid := actual.ReadFromBatch(batch); !isValid || len(rest) != 0 || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("%+v decodes as %+v with isValid %t, and leaves %d bytes", expected, actual, isValid, len(rest))
+	}
+	for length := range batch {
+		if _, isValid := actual.ReadFromBatch(batch[:length]); isValid {
+			t.Errorf("%d of the replay's %d bytes decode", length, len(batch))
+		}
+	}
 }

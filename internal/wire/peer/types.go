@@ -70,6 +70,7 @@ const (
 	TypeCertificate
 	TypeHandover
 	TypeReplay
+	TypeAdopted
 
 	TypeQuery
 	TypeQueryMaster
