@@ -2,6 +2,7 @@ package loftlock
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -21,6 +22,16 @@ type LockDump struct {
 	OmittedCount int `json:"omitted_count,omitempty"`
 }
 
+// ListBlockers returns the holders that conflict with a new request in mode, or without one the waiters that do.
+func (d LockDump) ListBlockers(mode Mode) (blockers []LockEntry) {
+	for _, entries := range [][]LockEntry{d.Granted, d.Waiting} {
+		if len(blockers) == 0 {
+			blockers = slices.DeleteFunc(slices.Clone(entries), func(entry LockEntry) bool { return !entry.Mode.ConflictsWith(mode) })
+		}
+	}
+	return blockers
+}
+
 // LockEntry is one holder or waiter. The process fields, Sequence and
 // AgeSeconds are zero if its node did not answer in time.
 type LockEntry struct {
@@ -36,6 +47,9 @@ type LockEntry struct {
 	WasReplayed bool `json:"replayed,omitempty"`
 	// Range is nil unless the entry is a range lock.
 	Range *EntryRange `json:"range,omitempty"`
+	// User is a name, or else a number. A caller that is no operator gets User and Labels only for its own user's locks.
+	User   string `json:"user,omitempty"`
+	Labels Labels `json:"labels,omitempty"`
 }
 
 // GetStatus returns the status of every member, as collected by the connected node.
@@ -103,6 +117,22 @@ func (c *Client) WatchMembership(ctx context.Context) (<-chan MembershipEvent, e
 // then exits. It is an operator command.
 func (c *Client) FenceNode(ctx context.Context, node uint32, reason string) error {
 	return c.getSession().FenceNode(ctx, node, reason)
+}
+
+// Eviction is the result of [Client.Evict].
+type Eviction struct {
+	Command string `json:"command"`
+	// LockCount is the number of locks that the process held.
+	LockCount  int   `json:"lock_count"`
+	KilledPIDs []int `json:"killed_pids"`
+}
+
+// Evict kills the process pid of node, as a [LockEntry] has them, its descendants and the processes that share its connection.
+// It returns nil once the locks are released. They stay held while one of those processes may still write, and the error then
+// says what is needed. reason may be empty, and its first 200 bytes appear in the log of node. It is an operator command.
+func (c *Client) Evict(ctx context.Context, node uint32, pid int32, reason string) (eviction Eviction, err error) {
+	err = c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminEvict, Node: node, PID: pid, Reason: reason}, &eviction)
+	return eviction, err
 }
 
 // AcknowledgeFence confirms that the dead node and all its applications have

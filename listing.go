@@ -28,6 +28,8 @@ type LockFilter struct {
 	// Limit is the most locks to return: 100 by default, and at most 4096.
 	// Fewer are returned if their names exceed 512 KiB.
 	Limit int
+	// WithBlockers also asks the master of each waiter what that waits for.
+	WithBlockers bool
 	// KnownDirectories serves the search for locks on hard links, which docs/paths.md describes. If it is set, a user who
 	// is no operator also gets other users' locks, with digests for the components below these directories.
 	KnownDirectories []string
@@ -54,6 +56,19 @@ type ListedLock struct {
 	WasReplayed bool `json:"replayed,omitempty"`
 	// ConcealedCount is the number of final components of Name that are digests; see [LockFilter.KnownDirectories].
 	ConcealedCount int `json:"concealed_count,omitempty"`
+	// Path is that of the file of a lock that is named after an inode, if its process has the file open.
+	Path string `json:"path,omitempty"`
+	// Blockers is nil unless the lock is a waiter, and the filter has WithBlockers.
+	Blockers *Blockers `json:"blockers,omitempty"`
+}
+
+// Blockers is what a request waits for.
+type Blockers struct {
+	// Locks holds up to 8 conflicting holders, or without one the conflicting waiters ahead, which have a Ticket.
+	Locks        []LockEntry `json:"locks"`
+	OmittedCount int         `json:"omitted_count,omitempty"`
+	// Error says why some may be missing.
+	Error string `json:"error,omitempty"`
 }
 
 // MarshalJSON adds the field name_base64 for a name that is not UTF-8, which a JSON string cannot hold.
@@ -91,7 +106,14 @@ func (c *Client) ListLocks(ctx context.Context, filter LockFilter) (LockListing,
 	}
 	listing := LockListing{Locks: []ListedLock{}, OmittedCount: answer.OmittedCount, SilentNodes: []SilentNode{}}
 	for _, lock := range answer.Locks {
-		listing.Locks = append(listing.Locks, convertListedLock(lock))
+		converted := convertListedLock(lock)
+		if filter.WithBlockers && lock.IsWaiting {
+			converted.Blockers = &Blockers{Locks: []LockEntry{}, OmittedCount: lock.OmittedBlockerCount, Error: lock.BlockerError}
+			for _, blocker := range lock.Blockers {
+				converted.Blockers.Locks = append(converted.Blockers.Locks, convertLockEntry(blocker))
+			}
+		}
+		listing.Locks = append(listing.Locks, converted)
 	}
 	for _, node := range answer.SilentNodes {
 		listing.SilentNodes = append(listing.SilentNodes, SilentNode(node))
@@ -100,7 +122,10 @@ func (c *Client) ListLocks(ctx context.Context, filter LockFilter) (LockListing,
 }
 
 func (f *LockFilter) toProtocol() (*wire.LockFilter, error) {
-	result := &wire.LockFilter{PID: f.PID, Lockspace: []byte(f.Lockspace), IsWaitingOnly: f.WaitingOnly, Limit: f.Limit}
+	result := &wire.LockFilter{
+		PID: f.PID, Lockspace: []byte(f.Lockspace), IsWaitingOnly: f.WaitingOnly, Limit: f.Limit,
+		NeedsBlockers: f.WithBlockers,
+	}
 	if f.Kind != nil {
 		if !f.Kind.IsValid() {
 			return nil, fmt.Errorf("unknown resource kind %d", *f.Kind)
@@ -122,14 +147,22 @@ func (f *LockFilter) toProtocol() (*wire.LockFilter, error) {
 func convertListedLock(lock *wire.ListedLock) ListedLock {
 	converted := ListedLock{
 		Lockspace: string(lock.Lockspace), Name: string(lock.Name), IsWaiting: lock.IsWaiting, WasReplayed: lock.WasReplayed,
-		ConcealedCount: lock.ConcealedCount,
+		ConcealedCount: lock.ConcealedCount, Path: lock.Path,
 	}
 	converted.Kind, _ = ParseKind(lock.Kind.String()) // Decoding has checked it.
-	converted.LockEntry = LockEntry{
-		Node: lock.Node, Host: lock.Host, PID: lock.PID, Command: lock.Command, Mode: decodeMode(lock.Mode),
+	converted.LockEntry = convertLockEntry(wire.LockEntry{
+		Node: lock.Node, Host: lock.Host, PID: lock.PID, Command: lock.Command, Holder: lock.Holder, Mode: lock.Mode, Range: lock.Range,
 		Sequence: lock.Sequence, Ticket: lock.Ticket, AgeSeconds: int64(lock.Age / time.Second), WasReplayed: lock.WasReplayed,
+	})
+	return converted
+}
+
+func convertLockEntry(entry wire.LockEntry) LockEntry {
+	converted := LockEntry{
+		Node: entry.Node, Host: entry.Host, PID: entry.PID, Command: entry.Command, User: entry.User, Labels: entry.Labels,
+		Mode: decodeMode(entry.Mode), Sequence: entry.Sequence, Ticket: entry.Ticket, AgeSeconds: entry.AgeSeconds, WasReplayed: entry.WasReplayed,
 	}
-	if bytes := lock.Range; bytes != nil {
+	if bytes := entry.Range; bytes != nil {
 		converted.Range = &EntryRange{Start: bytes.Start, Last: bytes.Last, Owner: bytes.Owner}
 	}
 	return converted

@@ -2,6 +2,7 @@ package loftlock
 
 import (
 	"github.com/lofthouse-pictures/loftlock/internal/client/session"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 // Option modifies a lock or conversion request. Creating one does not allocate.
@@ -46,6 +47,16 @@ func WithOwner(owner uint32) Option { return session.WithOwner(owner) }
 // WithTag attaches a number of the caller's choice to the request's [Result] and
 // its locks, so that many requests can share one callback. It lasts as long as the lock.
 func WithTag(tag uint64) Option { return session.WithTag(tag) }
+
+// Labels describes a holder, for example by its job. Its method Map returns the values by key, and in JSON it is an object.
+type Labels = wire.Labels
+
+// NewLabels returns labels of at most 255 bytes, counted as lines of KEY=VALUE. A key has letters, digits and _./-,
+// and a value is text without control characters.
+func NewLabels(values map[string]string) (Labels, error) { return wire.NewLabels(values) }
+
+// WithLabels shows labels beside the holder or waiter in listings, to operators and to its own user. It lasts as long as the lock.
+func WithLabels(labels Labels) Option { return session.WithLabels(labels) }
 
 // OnBlocking calls callback when the lock blocks a waiter for mode. The call may
 // be repeated, and may start before [Client.Lock] returns. It lasts as long as the lock.

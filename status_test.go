@@ -20,7 +20,9 @@ func listJSONFields(prefix string, valueType reflect.Type) (fields []string) {
 		return []string{prefix + " " + kind.String()}
 	}
 	for field := range valueType.Fields() {
-		if tag := field.Tag.Get("json"); tag != "-" {
+		if tag := field.Tag.Get("json"); field.Anonymous && tag == "" { // JSON has its fields in its place.
+			fields = append(fields, listJSONFields(prefix, field.Type)...)
+		} else if tag != "-" {
 			fields = append(fields, listJSONFields(prefix+"/"+tag, field.Type)...)
 		}
 	}

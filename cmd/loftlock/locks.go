@@ -16,13 +16,14 @@ func init() { commandConstructors = append(commandConstructors, newLocksCommand)
 
 func newLocksCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "locks {NAME | --node NODE | --pid PID | --directory DIRECTORY | --waiting}",
+		Use:   "locks {NAME | --node NODE | --pid PID | --directory DIRECTORY | --waiting | --blockers}",
 		Short: "Show who holds and who waits for a resource, or list locks",
 		Long: `Show the master, the holders and the waiters in queue order. Without --kind and --json,
 show all three kinds of NAME.
 
 Without NAME, list the locks that match all of --node, --pid, --directory and --waiting, in all
-lockspaces and kinds unless those are given. Waiters come before holders, the oldest first.`,
+lockspaces and kinds unless those are given. Waiters come before holders, the oldest first.
+Only operators see the user, the labels and the paths of other users' locks.`,
 	}
 	listing := addListingFlags(command)
 	command.Args = listing.checkArguments

@@ -33,12 +33,13 @@ func addListingFlags(command *cobra.Command) *listingFlags {
 	flags.Int32Var(&f.filter.PID, "pid", 0, "list the locks of the processes with this `PID`")
 	flags.StringVar(&f.directory, "directory", "", "list the locks on the names below `DIRECTORY`")
 	flags.BoolVar(&f.filter.WaitingOnly, "waiting", false, "list the waiting requests, the longest wait first")
+	flags.BoolVar(&f.filter.WithBlockers, "blockers", false, "like --waiting, with the holders that block each request")
 	flags.IntVar(&f.filter.Limit, "limit", wire.DefaultListedCount, "list at most `COUNT` locks")
 	return f
 }
 
 func (f *listingFlags) isListing() bool {
-	return slices.ContainsFunc([]string{"node", "pid", "directory", "waiting", "limit"}, f.command.Flags().Changed)
+	return slices.ContainsFunc([]string{"node", "pid", "directory", "waiting", "blockers", "limit"}, f.command.Flags().Changed)
 }
 
 func (f *listingFlags) checkArguments(command *cobra.Command, arguments []string) error {
@@ -46,7 +47,7 @@ func (f *listingFlags) checkArguments(command *cobra.Command, arguments []string
 	case !f.isListing():
 		return requireArguments("NAME")(command, arguments)
 	case len(arguments) > 0:
-		return fmt.Errorf("NAME %q cannot be combined with --node, --pid, --directory, --waiting or --limit",
+		return fmt.Errorf("NAME %q cannot be combined with --node, --pid, --directory, --waiting, --blockers or --limit",
 			arguments[0])
 	case isSet("pid") && f.filter.PID <= 0:
 		return fmt.Errorf("--pid is %d: expected a positive number", f.filter.PID)
@@ -79,6 +80,7 @@ func (f *listingFlags) completeFilter(
 	ctx context.Context, client *loftlock.Client, selection *resourceFlags, isExact bool,
 ) (err error) {
 	isSet := f.command.Flags().Changed
+	f.filter.WaitingOnly = f.filter.WaitingOnly || f.filter.WithBlockers
 	if isSet("lockspace") {
 		f.filter.Lockspace = cmp.Or(selection.lockspace, resource.DefaultLockspace)
 	}

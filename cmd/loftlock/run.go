@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,6 +24,7 @@ type runFlags struct {
 	options       lockrun.Options
 	resource      *resourceFlags
 	members       setFlags
+	labels        []string
 	mode          string
 	timeout       string
 	script        string
@@ -78,6 +80,7 @@ The exit status is that of COMMAND, 128+N if signal N ended it, or:
 	set.SetInterspersed(false)
 	addExactFlag(command, &flags.options.IsExact)
 	flags.members.define(command)
+	set.StringArrayVar(&flags.labels, "label", nil, "show `KEY=VALUE` beside the lock in listings; may be repeated")
 	set.StringVar(&flags.mode, "mode", "EX", "lock `MODE`: NL, CR, CW, PR, PW or EX")
 	addFlagCompletions(command, "mode", "NL", "CR", "CW", "PR", "PW", "EX")
 	// As in flock(1), the last of the flags that set the mode wins.
@@ -94,7 +97,7 @@ The exit status is that of COMMAND, 128+N if signal N ended it, or:
 	set.StringVarP(&flags.script, "command", "c", "", "run `STRING` with $SHELL -c instead of COMMAND")
 	set.BoolVarP(&flags.options.ReleasesOnExit, "close", "o", false,
 		"release the lock when COMMAND exits, even if descendants remain")
-	set.BoolVar(&flags.options.IsVerbose, "verbose", false, "report how long the lock took, or why it was not granted")
+	set.BoolVar(&flags.options.IsVerbose, "verbose", false, "report how long the lock took, or who holds it")
 	set.BoolP("version", "V", false, "print the version")
 	// These exist for scripts that were written for flock(1).
 	set.VarPF(&modeAlias{&flags.mode, "EX"}, "e", "e", "").NoOptDefVal = "true"
@@ -162,6 +165,9 @@ func (f *runFlags) parseOptions(command *cobra.Command, arguments []string) (err
 	if err := checkScope(options); err != nil {
 		return err
 	}
+	if options.Labels, err = parseLabels(f.labels); err != nil {
+		return err
+	}
 	if code := options.ConflictExitCode; code < 0 || code > math.MaxUint8 {
 		return fmt.Errorf("conflict exit code %d is outside 0 to 255", code)
 	}
@@ -184,6 +190,18 @@ func checkScope(options *lockrun.Options) error {
 		return fmt.Errorf("--tree and --enforce need the mode PR or EX, and it is %v", options.Mode)
 	}
 	return nil
+}
+
+func parseLabels(assignments []string) (loftlock.Labels, error) {
+	values := map[string]string{}
+	for _, assignment := range assignments {
+		key, value, hasValue := strings.Cut(assignment, "=")
+		if _, isRepeated := values[key]; isRepeated || !hasValue {
+			return "", fmt.Errorf("--label is %.80q: expected KEY=VALUE, with each KEY once", assignment)
+		}
+		values[key] = value
+	}
+	return loftlock.NewLabels(values)
 }
 
 // parseSeconds accepts a number of seconds or a duration with a unit.

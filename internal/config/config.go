@@ -157,6 +157,8 @@ type Metrics struct {
 type Log struct {
 	Level  string `toml:"level"`
 	Format string `toml:"format"`
+	// SlowWait is the time after which a waiting request is logged with its blocker. Zero logs none.
+	SlowWait time.Duration `toml:"slow_wait"`
 }
 
 // Default returns the values of the keys that a file may omit. Node, Address
@@ -175,7 +177,7 @@ func Default() *Config {
 		Fence:           Fence{StatusInterval: 10 * time.Minute},
 		Socket:          Socket{Path: unixsocket.DefaultPath, Mode: "0660", MaxConnections: 4096},
 		Metrics:         Metrics{Listen: "127.0.0.1:7421"},
-		Log:             Log{Level: "info", Format: "text"},
+		Log:             Log{Level: "info", Format: "text", SlowWait: 10 * time.Second},
 	}
 }
 

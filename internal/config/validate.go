@@ -65,6 +65,7 @@ func (c *Config) Normalize() error {
 		checkOptionalDuration("deadlock_timeout", c.DeadlockTimeout),
 		checkDuration("drain_timeout", c.DrainTimeout, time.Millisecond, maxDuration),
 		checkOptionalDuration("restart_timeout", c.RestartTimeout),
+		checkOptionalDuration("log.slow_wait", c.Log.SlowWait),
 		modeError,
 		c.Fence.normalize(),
 		normalizeKeyword("log.level", &c.Log.Level, "debug", "info", "warn", "error"),

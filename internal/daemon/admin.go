@@ -212,6 +212,8 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 		d.requestDrain(call, request.Node, request.Action)
 	case wire.AdminFenceNode:
 		d.fenceNode(call, &request)
+	case wire.AdminEvict:
+		d.requestEviction(call, &request)
 	case wire.AdminFenceAck:
 		call.finishAsync(func(ctx context.Context) (any, error) {
 			return struct{}{}, d.runner.AcknowledgeFence(ctx, request.Node)
@@ -272,7 +274,11 @@ func (d *Daemon) startDumps() {
 		d.queuedDumps = slices.Delete(d.queuedDumps, 0, 1)
 		d.runningDumpCount++
 		finishDump := func(dump wire.LockDump, err error) {
-			d.computeAnswer(func(context.Context) (any, error) { return dump, err }, func(payload []byte, err error) {
+			viewer := call.client.getViewer()
+			d.computeAnswer(func(context.Context) (any, error) {
+				viewer.presentEntries(dump.Granted, dump.Waiting)
+				return dump, err
+			}, func(payload []byte, err error) {
 				call.finish(payload, err)
 				d.runningDumpCount--
 				d.startDumps()

@@ -56,10 +56,16 @@ type client struct {
 	registration registration
 	process      registry.Process
 	command      string
-	ancestors    []int32
-	registrySlot int
-	socket       registry.Socket
-	idleFlag     registry.IdleFlag
+	// displayProcess and displayUserID are those of getDisplayPID.
+	displayProcess registry.Process
+	displayUserID  uint32
+	labels         labelTable
+	// reportedUntil is the arrival time below which the long waits are logged.
+	reportedUntil time.Duration
+	ancestors     []int32
+	registrySlot  int
+	socket        registry.Socket
+	idleFlag      registry.IdleFlag
 	// mayBeIdle says that the client is in idleClients.
 	mayBeIdle bool
 	// token is zero if the session ends with this daemon.
@@ -91,6 +97,8 @@ func (c *client) handleRequest(request *wire.Request) {
 	switch {
 	case request.Type == wire.RequestHello || !c.hasHello:
 		c.handleHello(request)
+	case len(request.Labels) > 0 && wire.Labels(request.Labels).Check() != nil:
+		c.failRequest(request.ID, wire.StatusInvalid, wire.Labels(request.Labels).Check())
 	case request.Type == wire.RequestAdmin:
 		c.handleAdminRequest(request)
 	case c.resumption.phase != resumptionNone || request.Type == wire.RequestResume || request.Type == wire.RequestEndReplay:
@@ -132,7 +140,11 @@ func (c *client) trackRequest(request *wire.Request) {
 	if c.mount != nil {
 		c.mount.trackRequest(request)
 	}
+	if request.Type == wire.RequestLock {
+		c.labels.addRequest(request.ID, request.Labels)
+	}
 	if request.Type == wire.RequestUnlock {
+		c.labels.removeLock(request.Handle)
 		c.heldCount--
 		if request.Flags&wire.FlagAcknowledge != 0 {
 			c.releasingCount++
@@ -146,6 +158,7 @@ func (c *client) deliverEvent(event *wire.Event) {
 	if c.mount != nil {
 		c.mount.trackEvent(event)
 	}
+	c.labels.applyAnswer(event)
 	if event.Type == wire.EventReleased {
 		c.releasingCount--
 	}
@@ -218,7 +231,7 @@ func (c *client) close() {
 	d := c.daemon
 	c.isClosed = true
 	c.disconnect(nil)
-	c.pending = pendingRequests{}
+	c.pending, c.labels = pendingRequests{}, labelTable{}
 	c.updateCharges()
 	delete(d.clients, c)
 	if c.hasReservation {

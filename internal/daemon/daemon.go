@@ -139,6 +139,7 @@ type loopState struct {
 	scheduler   scheduler
 	buffers     bufferAccount
 	waitTimes   waitTimes
+	longWaits   longWaitReport
 
 	pastEvents         []wire.MembershipEvent
 	statusRequests     []adminCall

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -81,10 +80,7 @@ func (d *Daemon) waitForLeaseExpiry(renewalTime time.Duration) error {
 func (d *Daemon) killClients(sessions []registry.Session, listSocketUsers func(...registry.Session) []registry.Process) error {
 	ctx, cancel := context.WithTimeout(d.ctx, searchTimeoutFactor*d.config.FailureTimeout)
 	defer cancel()
-	isProtected := map[int]bool{1: true}
-	for pid := os.Getpid(); pid > 0; pid = registry.GetParentPID(pid) {
-		isProtected[pid] = true
-	}
+	isProtected := listProtectedProcesses()
 	processes := listSocketUsers(sessions...)
 	for _, session := range sessions {
 		processes = append(processes, session.Process)

@@ -83,6 +83,9 @@ func (d *Daemon) scanLocks(
 	select {
 	case <-scan.done:
 		if scan.err == nil {
+			if len(filter.KnownDirectories) == 0 { // A search for hard links has no use for them.
+				addPaths(scan.locks)
+			}
 			consume(scan.matchCount, scan.sortLocks())
 		}
 		return scan.err
@@ -155,9 +158,17 @@ func (d *Daemon) requestListing(call adminCall, request *wire.AdminRequest) {
 	if request.Node != 0 {
 		members = []view.Member{*member}
 	}
-	roots := call.client.listLiteralRoots(filter)
+	roots, viewer := call.client.listLiteralRoots(filter), call.client.getViewer()
 	call.finishAsync(func(ctx context.Context) (any, error) {
 		listing, err := d.collectListing(ctx, members, filter)
+		if err == nil && filter.NeedsBlockers {
+			if d.addBlockers(ctx, listing.Locks); filter.ViewerID == nil {
+				d.addPathsOfBlockers(ctx, listing.Locks)
+			}
+		}
+		if err == nil {
+			viewer.presentLocks(listing.Locks)
+		}
 		insertMountRoot(listing, roots)
 		return listing, cmp.Or(err, checkConcealment(filter, listing))
 	})

@@ -10,7 +10,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// maxListedNameBytes bounds the names of a listing, so that it takes about 1 MiB at most.
+// maxListedNameBytes bounds the names and labels of a listing, so that it takes about 1 MiB at most.
 const maxListedNameBytes = 512 << 10
 
 // computeRank orders waiters above holders, and each by age. The result is positive.
@@ -58,10 +58,10 @@ func (s *lockSelection) CountLock(isWaiting bool, age time.Duration) bool {
 // AddLock implements requester.LockCollector.
 func (s *lockSelection) AddLock(lock *wire.ListedLock) {
 	heap.Push(&s.locks, lock)
-	s.nameBytes += len(lock.Name)
+	s.nameBytes += len(lock.Name) + len(lock.Labels)
 	for len(s.locks) > s.limit || s.nameBytes > maxListedNameBytes {
 		s.omittedRank = getRank(s.locks[0])
-		s.nameBytes -= len(s.locks[0].Name)
+		s.nameBytes -= len(s.locks[0].Name) + len(s.locks[0].Labels)
 		heap.Pop(&s.locks)
 	}
 }

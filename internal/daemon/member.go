@@ -205,7 +205,9 @@ func (d *Daemon) applyLease(deadline time.Duration) {
 	for client := range d.clients {
 		client.sendLease()
 		client.compactRequests()
+		client.collectLongWaits()
 	}
+	d.logLongWaits()
 	d.startServing()
 }
 

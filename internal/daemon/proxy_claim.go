@@ -170,6 +170,7 @@ func (p *proxy) transferSession() {
 	p.claim, c.resumption, c.hasClaimedProxy = nil, resumption{phase: resumptionEnded}, true
 	c.hasSession, c.session, d.sessions[previous.session] = true, previous.session, c
 	c.heldCount, c.pending, c.inFlight, c.notifications = previous.heldCount, previous.pending, previous.inFlight, previous.notifications
+	c.labels = previous.labels
 	previous.hasSession, previous.heldCount, previous.registration = false, 0, unregistered
 	previous.close()
 	// A successor that found the proxy's record would wait for its replay in vain, and then evict the owner.

@@ -87,8 +87,10 @@ func (c *client) register() {
 func (c *client) addRecord(pendingCount int) {
 	d := c.daemon
 	process, command := c.peer.Identify(c.pid)
+	displayProcess, displayUserID := process, c.userID
 	if displayPID := c.getDisplayPID(); displayPID != c.pid {
-		_, command = registry.IdentifyProcess(displayPID)
+		displayProcess, command = registry.IdentifyProcess(displayPID)
+		displayUserID = readProcessOwner(displayPID)
 	}
 	ancestors := listAncestors(c.pid)
 	record := registry.Session{Process: process, Socket: c.socket, Token: c.token, IsMount: c.mount != nil}
@@ -112,7 +114,7 @@ func (c *client) addRecord(pendingCount int) {
 			return
 		}
 		c.registration, c.process, c.command, c.registrySlot = registered, process, command, slot
-		c.socket, c.idleFlag = record.Socket, idleFlag
+		c.socket, c.idleFlag, c.displayProcess, c.displayUserID = record.Socket, idleFlag, displayProcess, displayUserID
 		if c.ancestors = ancestors; c.isRefusedByDrain() {
 			c.refuseDeferredForDrain()
 		}

@@ -99,6 +99,9 @@ func (d *Daemon) serveAdminQueries(ctx context.Context, conn *transport.Conn) {
 		if query[0] == drainQuery && stopClosing() {
 			d.serveRemoteDrain(conn)
 		}
+		if query[0] == evictQuery {
+			d.serveRemoteEviction(conn)
+		}
 		if query[0] == listingQuery {
 			d.serveRemoteListing(ctx, conn)
 		}

@@ -99,3 +99,8 @@ func (e *Engine) RestoreSeals(filters map[string]resource.Filter, replayedMember
 
 // ListReplayedMembers returns the second argument of the successor's RestoreSeals.
 func (e *Engine) ListReplayedMembers() ReplayedMembers { return e.requester.ListReplayedMembers() }
+
+// DescribeRequest returns the lock that a request waits for, without its age, or nil if the request is unknown.
+func (e *Engine) DescribeRequest(id SessionID, requestID uint32) *wire.ListedLock {
+	return e.requester.DescribeRequest(id, requestID)
+}

@@ -20,6 +20,7 @@ const (
 	AdminLocation    = "location"     // Lockspace, Name; answered with Location; asks no other node
 	AdminAncestors   = "ancestors"    // answered with Ancestry; asks no other node
 	AdminMember      = "member"       // Node; answered with that node's own NodeStatus
+	AdminEvict       = "evict"        // Node, PID, Reason; an operator command, answered with Eviction
 	AdminList        = "list"         // Filter, Node (zero for all); answered with LockListing
 )
 
@@ -44,6 +45,7 @@ type AdminRequest struct {
 	Name      []byte          `json:"name,omitempty"`
 	Kind      resource.Kind   `json:"kind"`
 	Node      uint32          `json:"node,omitempty"`
+	PID       int32           `json:"pid,omitempty"`
 	Range     *resource.Range `json:"range,omitempty"`
 	Mode      resource.Mode   `json:"mode,omitempty"`
 	Filter    *LockFilter     `json:"filter,omitempty"`
@@ -65,7 +67,7 @@ type WatchStart struct {
 // IsOperatorCommand reports whether the request changes the cluster, and so needs an operator.
 func (r *AdminRequest) IsOperatorCommand() bool {
 	switch r.Command {
-	case AdminDrain, AdminDrainNode, AdminFenceNode, AdminFenceAck, AdminRemaster, AdminRemoveVoter:
+	case AdminDrain, AdminDrainNode, AdminFenceNode, AdminFenceAck, AdminRemaster, AdminRemoveVoter, AdminEvict:
 		return true
 	}
 	return false
@@ -88,6 +90,13 @@ type Location struct {
 // FenceTarget identifies the run of a daemon that AdminFenceNode has had declared dead.
 type FenceTarget struct {
 	Incarnation uint64 `json:"incarnation"`
+}
+
+// Eviction answers AdminEvict.
+type Eviction struct {
+	Command    string `json:"command"`
+	LockCount  int    `json:"lock_count"`
+	KilledPIDs []int  `json:"killed_pids"`
 }
 
 // MembershipIncomplete is the type of a MembershipEvent that says that changes up to its Epoch are no longer recorded.
@@ -122,10 +131,11 @@ type LockDump struct {
 // LockEntry is one holder or waiter. The process fields, Sequence and
 // AgeSeconds are zero if its node did not answer in time.
 type LockEntry struct {
-	Node       uint32        `json:"node"`
-	Host       string        `json:"host"`
-	PID        int32         `json:"pid"`
-	Command    string        `json:"command"`
+	Node    uint32 `json:"node"`
+	Host    string `json:"host"`
+	PID     int32  `json:"pid"`
+	Command string `json:"command"`
+	Holder
 	Mode       resource.Mode `json:"mode"`
 	Sequence   uint64        `json:"sequence,omitempty"`
 	Ticket     uint64        `json:"ticket,omitempty"`

@@ -14,6 +14,8 @@ const (
 	clockVersion = 2
 	// ReplayVersion is the first version whose sessions can outlast their daemon.
 	ReplayVersion = 3
+	// LabelVersion is the first version whose lock requests can have labels.
+	LabelVersion = 5
 	// timeoutVersion is the first version whose EventWelcome has the daemon's failure_timeout.
 	timeoutVersion = 4
 	// fencingVersion is the first version whose EventWelcome has IsFencedByLease.

@@ -28,6 +28,8 @@ type LockFilter struct {
 	Directories   [][]byte `json:"directories,omitempty"`
 	IsWaitingOnly bool     `json:"waiting,omitempty"`
 	Limit         int      `json:"limit,omitempty"`
+	// NeedsBlockers asks the master of each waiter what it waits for.
+	NeedsBlockers bool `json:"blockers,omitempty"`
 	// KnownDirectories, like Directories in form, asks for other users' locks with concealed names; see Conceal.
 	KnownDirectories [][]byte `json:"known_directories,omitempty"`
 	// ViewerID is the user who asks, or nil for an operator. The asked daemon sets it.
@@ -85,6 +87,15 @@ type ListedLock struct {
 	WasReplayed bool `json:"replayed,omitempty"`
 	// ConcealedCount is the number of final components of Name that are digests.
 	ConcealedCount int `json:"concealed_count,omitempty"`
+	Holder
+	// Path is that of the file of a lock that is named after an inode, if its process has that open.
+	Path string `json:"path,omitempty"`
+	// ConvertingSequence is the sequence number of the lock that a waiter converts, or zero.
+	ConvertingSequence uint64 `json:"converting_sequence,omitempty"`
+	// These are set for a waiter if the filter has NeedsBlockers. BlockerError says why some may be missing.
+	Blockers            []LockEntry `json:"blockers,omitempty"`
+	OmittedBlockerCount int         `json:"omitted_blocker_count,omitempty"`
+	BlockerError        string      `json:"blocker_error,omitempty"`
 }
 
 // SilentNode is a member whose locks are missing from a listing.

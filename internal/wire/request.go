@@ -63,6 +63,7 @@ const (
 	flagRange                             // the frame has a range; Request.Flags never has this flag
 	flagReplay                            // the same for a replay
 	flagValuesConfirmed                   // stands for Replay.AreValuesConfirmed
+	flagLabels                            // the frame has labels
 )
 
 // Replay is what a client knows of a lock or request of the node's previous daemon.
@@ -111,6 +112,9 @@ func (r *Request) appendOptions(buffer []byte) []byte {
 	if r.Range != nil {
 		flags |= flagRange
 	}
+	if len(r.Labels) > 0 {
+		flags |= flagLabels
+	}
 	if r.Replay != nil {
 		if flags |= flagReplay; r.Replay.AreValuesConfirmed {
 			flags |= flagValuesConfirmed
@@ -118,6 +122,9 @@ func (r *Request) appendOptions(buffer []byte) []byte {
 	}
 	if buffer = appendFlags(buffer, flags); r.Range != nil {
 		buffer = AppendRange(buffer, r.Range)
+	}
+	if len(r.Labels) > 0 {
+		buffer = append(append(buffer, byte(len(r.Labels))), r.Labels...)
 	}
 	if r.Replay != nil {
 		buffer = appendReplay(buffer, r.Replay)
@@ -127,8 +134,12 @@ func (r *Request) appendOptions(buffer []byte) []byte {
 
 func (r *Request) readOptions(reader *Reader, spareReplay *Replay) {
 	flags := reader.readFlags()
-	if r.Flags = flags &^ (flagRange | flagReplay | flagValuesConfirmed); flags&flagRange != 0 {
+	if r.Flags = flags &^ (flagRange | flagReplay | flagValuesConfirmed | flagLabels); flags&flagRange != 0 {
 		r.Range = reader.ReadRange()
+	}
+	if flags&flagLabels != 0 {
+		r.Labels = reader.ReadBytes(int(reader.ReadUint8()))
+		reader.Require(len(r.Labels) > 0)
 	}
 	if flags&flagReplay != 0 {
 		r.Replay = reader.readReplay(spareReplay)
@@ -180,6 +191,8 @@ type Request struct {
 	Parse resource.Parse
 	// Range, if not nil, makes a RequestLock ask for those bytes of one kind, in PR or EX.
 	Range *resource.Range
+	// Labels holds the text of the Labels of a RequestLock.
+	Labels []byte
 	// Replay, if not nil, makes a RequestLock or RequestConvert take over what the previous daemon had.
 	// The next Decode may overwrite it.
 	Replay *Replay

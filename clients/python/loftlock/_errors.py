@@ -1,5 +1,13 @@
 """The exceptions. All can be pickled, so that a process pool can return them."""
 
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Callable
+from typing import Any
+
+_MAX_DESCRIBED_COUNT = 3
+
 
 class LoftlockError(Exception):
     """Base class of the exceptions of this package."""
@@ -12,9 +20,35 @@ class Timeout(LoftlockError, TimeoutError):  # noqa: N818 - filelock's name
         """Keep the resource's name in `lock_file`, as filelock does."""
         super().__init__(lock_file)
         self.lock_file = lock_file
+        self._blockers: list[dict[str, Any]] | Callable[[], list[dict[str, Any]]] = []
+
+    @property
+    def blockers(self) -> list[dict[str, Any]]:
+        """The conflicting holders, or else waiters, as in `Client.get_locks`.
+
+        The first use asks the daemon for at most 0.25 s, so that a failed try-lock costs nothing.
+        """
+        if callable(find_blockers := self._blockers):
+            with contextlib.suppress(LoftlockError, RuntimeError):
+                self._blockers = []
+                self._blockers = find_blockers()
+        return self._blockers if isinstance(self._blockers, list) else []
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), self.args, {**vars(self), "_blockers": self.blockers}
 
     def __str__(self) -> str:
-        return f"the request for lock {self.lock_file!r} timed out or would block"
+        message = f"the request for lock {self.lock_file!r} timed out or would block"
+        return "; ".join([message, *map(_describe_blocker, self.blockers[:_MAX_DESCRIBED_COUNT])])
+
+
+def _describe_blocker(entry: dict[str, Any]) -> str:
+    text = f"it is {'awaited' if entry.get('ticket') else 'held'} in {entry['mode']} by "
+    text += f"{entry['user']!r}, " if entry.get("user") else ""
+    text += f"process {entry['pid']} ({entry['command']!r}) on " if entry["pid"] else ""
+    text += f"node {entry['node']} ({entry['host']!r})"
+    text += f" for {entry['age_seconds']} s" if entry.get("sequence") else ""
+    return text + (f", with {entry['labels']!r}" if entry.get("labels") else "")
 
 
 class MemoryLimitError(LoftlockError):

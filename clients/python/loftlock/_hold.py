@@ -33,8 +33,8 @@ from ._links import LinkSearch, add_links
 from ._options import LockOptions
 from ._path import Resolution, ResourceName, resolve_path
 from ._request import Request
-from ._resource import Mode
-from ._steps import Call, Steps, Wait
+from ._resource import Kind, Mode
+from ._steps import Call, Steps, Wait, run_steps
 from ._volume import is_boot_id_replaced, read_boot_id
 
 if TYPE_CHECKING:
@@ -278,7 +278,10 @@ class Hold:
             self.deadline = min(deadline, time.monotonic() + _POSSIBLE_LINK_TIMEOUT)
         try:
             yield from self._acquire_name(name)
-        except Timeout:
+        except Timeout as error:
+            if not self.options.byte_range:
+                modes = {kind: name.select_mode(mode) for kind, mode in self.options.modes.items()}
+                error._blockers = functools.partial(_find_blockers, self.connection, name, modes)
             if 0 < self.deadline < deadline:
                 message = (
                     f"the locked path {os.fsdecode(name.name)!r} may be a hard link to the file"
@@ -395,6 +398,19 @@ class Hold:
         if self.has_owner_ended() and not self.is_exposed:
             return f"is held by {owner!r}, which ended without releasing it"
         return ""
+
+
+def _find_blockers(
+    connection: Connection, name: ResourceName, modes: dict[Kind, Mode]
+) -> list[dict[str, Any]]:
+    """Return the holders of `name` that conflict with `modes`, or without one the waiters."""
+    for kind, mode in modes.items():
+        command = create_locks_command(name.lockspace, name.name, kind)
+        dump = run_steps(request_admin(connection, command, CANCEL_TIMEOUT))
+        for entries in (dump["granted"], dump["waiting"]):
+            if blockers := [e for e in entries or () if Mode.parse(e["mode"]).conflicts_with(mode)]:
+                return blockers
+    return []
 
 
 def _wait_for_closes(path: bytes) -> None:

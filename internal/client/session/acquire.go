@@ -49,12 +49,20 @@ func (c *Client) sendLock(
 	entry := c.requests.allocateEntry(wire.RequestLock, target)
 	entry.modes, entry.options.flags = modes, flags
 	entry.options.merge(options)
+	if entry.options.labels != "" {
+		if err := c.checkLabels(entry.options.labels); err != nil {
+			c.requests.freeEntry(entry)
+			c.requests.newCount = 0
+			c.mutex.Unlock()
+			return Request{}, err
+		}
+	}
 	frameOffset := len(c.output.pending)
 	c.output.append(&wire.Request{
 		Type: wire.RequestLock, ID: entry.id, Flags: entry.options.flags&^c.unsupportedFlags | c.requiredFlags,
 		Owner: entry.options.owner,
 		Modes: modes.ToProtocol(), Lockspace: aliasBytes(lockspace), Name: aliasBytes(name),
-		Range: entry.options.byteRange,
+		Range: entry.options.byteRange, Labels: aliasBytes(string(entry.options.labels)),
 	})
 	if c.session.token != 0 {
 		entry.recordIndex, c.session.mayBeRegistered = c.records.addRecord(c.output.pending[frameOffset:]), true
@@ -126,6 +134,16 @@ var errRangesUnsupported = fmt.Errorf("%w: byte ranges need client protocol vers
 func (c *Client) CheckRangeSupport() error {
 	if !c.supportsRanges {
 		return errRangesUnsupported
+	}
+	return nil
+}
+
+func (c *Client) checkLabels(labels wire.Labels) error {
+	if !c.supportsLabels {
+		return fmt.Errorf("%w: labels need client protocol version %d: upgrade the daemon", errors.ErrUnsupported, wire.LabelVersion)
+	}
+	if err := labels.Check(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return nil
 }

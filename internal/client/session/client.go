@@ -34,8 +34,8 @@ type Client struct {
 	leaseDeadline atomic.Int64
 	helloClock    boottime.Sample // taken before RequestHello is sent
 	clockOffset   time.Duration   // this process's boot time minus the daemon's
-	// supportsRanges and isFencedByLease are set before welcomed is closed.
-	supportsRanges, isFencedByLease bool
+	// These are set before welcomed is closed.
+	supportsRanges, supportsLabels, isFencedByLease bool
 
 	// mutex guards the fields below and the mutable fields of every Lock. It is
 	// never held across a callback or, except by an inlineConnection, a system call.

@@ -196,6 +196,7 @@ func (r *eventReader) handleWelcome(event *wire.Event) error {
 	}
 	r.client.session.timeoutMilliseconds = event.RetryMilliseconds
 	r.client.supportsRanges, r.client.isFencedByLease = event.Version > 1, event.IsFencedByLease
+	r.client.supportsLabels = event.Version >= wire.LabelVersion || r.client.session.Reconnect == nil && event.Version > 1
 	r.isWelcomed, r.client.node = true, event.Node
 	r.client.compareClocks(event.Clock)
 	err := r.handleLease(event.LeaseDeadline)

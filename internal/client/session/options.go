@@ -12,6 +12,7 @@ type Option struct {
 	isDemotedOnFailure bool
 	owner              uint32
 	tag                uint64
+	labels             wire.Labels
 	byteRange          *resource.Range
 	onBlocking         func(*Lock, Mode)
 	onContended        func(*Lock, Mode)
@@ -50,6 +51,9 @@ func WithOwner(owner uint32) Option { return Option{owner: owner} }
 // WithTag attaches a number of the caller's choice to the request's [Result] and its locks, so that many requests can
 // share one callback.
 func WithTag(tag uint64) Option { return Option{tag: tag} }
+
+// WithLabels attaches labels to the request and its locks.
+func WithLabels(labels wire.Labels) Option { return Option{labels: labels} }
 
 // OnBlocking calls callback when the lock blocks a waiter for mode.
 func OnBlocking(callback func(lock *Lock, mode Mode)) Option { return Option{onBlocking: callback} }
@@ -97,6 +101,9 @@ func (o *Option) merge(options []Option) {
 		}
 		if option.tag != 0 {
 			o.tag = option.tag
+		}
+		if option.labels != "" {
+			o.labels = option.labels
 		}
 		if option.byteRange != nil {
 			o.byteRange = option.byteRange

@@ -82,7 +82,7 @@ func acquireLock(ctx context.Context, options Options, shared sharedConnection) 
 				return nil, nil, &failure{options.ConflictExitCode, err}
 			}
 		case errors.Is(err, loftlock.ErrWouldBlock), ctx.Err() != nil && options.Timeout != 0:
-			return nil, nil, &failure{options.ConflictExitCode, explainConflict(options, err)}
+			return nil, nil, &failure{options.ConflictExitCode, explainConflict(client, options, err)}
 		case ctx.Err() != nil:
 			return nil, nil, &failure{options.ConflictExitCode,
 				fmt.Errorf("the lock's master or the storage did not answer within %v", tryTimeout)}
@@ -100,7 +100,7 @@ func requestLock(ctx context.Context, client *loftlock.Client, options Options) 
 		return requestSet(ctx, client, options)
 	}
 	request := func(lockOptions ...loftlock.Option) (heldLock, error) {
-		if options.IsExact {
+		if lockOptions = append(lockOptions, loftlock.WithLabels(options.Labels)); options.IsExact {
 			return client.Lock(ctx, options.Resource, options.Mode, lockOptions...)
 		}
 		return pathlock.AcquireScope(ctx, client, options.getFile(), options.Resource.Kind, options.Mode, options.Scope, lockOptions...)
@@ -112,14 +112,6 @@ func requestLock(ctx context.Context, client *loftlock.Client, options Options) 
 		return request(loftlock.NoWait())
 	}
 	return request()
-}
-
-// explainConflict returns the message for a conflict or timeout. Like flock(1), it has none by default.
-func explainConflict(options Options, cause error) error {
-	if !options.IsVerbose {
-		return nil
-	}
-	return fmt.Errorf("failed to get lock: %w", cause)
 }
 
 // limitContext applies timeout unless options has none.

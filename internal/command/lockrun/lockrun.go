@@ -36,6 +36,7 @@ type Options struct {
 	IsExact bool
 	Mode    loftlock.Mode
 	Scope   pathlock.Scope
+	Labels  loftlock.Labels
 	// Timeout bounds the wait for the lock. Zero does not queue.
 	Timeout time.Duration
 	// ConflictExitCode reports a conflict or a timeout.

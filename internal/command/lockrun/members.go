@@ -162,7 +162,7 @@ func loadMembers(ctx context.Context, options *Options) (err error) {
 }
 
 func requestSet(ctx context.Context, client *loftlock.Client, options Options) (heldLock, error) {
-	var lockOptions []loftlock.Option
+	lockOptions := []loftlock.Option{loftlock.WithLabels(options.Labels)}
 	if options.Timeout == 0 {
 		lockOptions = append(lockOptions, loftlock.NoWait())
 	}

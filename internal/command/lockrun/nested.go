@@ -54,7 +54,7 @@ func shareEnclosingLock(
 		lock, err := request(loftlock.NoWait(), loftlock.IgnoreWaiters())
 		if errors.Is(err, loftlock.ErrWouldBlock) && index > 0 && index == len(targets)-1 && options.Scope == (pathlock.Scope{}) {
 			// A waiter already holds a name that only this spelling has. The last name identifies the file.
-			return client.Lock(ctx, target, options.Mode, loftlock.NoWait(), loftlock.IgnoreWaiters())
+			return client.Lock(ctx, target, options.Mode, loftlock.NoWait(), loftlock.IgnoreWaiters(), loftlock.WithLabels(options.Labels))
 		}
 		return lock, err
 	}

@@ -15,7 +15,7 @@ type KindDump struct {
 // FormatLocks lists the holders and waiters in dumps, which has at least one element.
 func FormatLocks(lockspace, name string, dumps []KindDump) string {
 	master := "no master"
-	entries := newTable("KIND", "STATE", "MODE", ">NODE", "HOST", ">PID", ">SEQUENCE", ">AGE", "COMMAND")
+	entries := newTable("KIND", "STATE", "MODE", ">NODE", "HOST", ">PID", ">SEQUENCE", ">AGE", "COMMAND", "USER", "LABELS")
 	omittedCount := 0
 	var demotedNode uint32
 	for _, dump := range dumps {
@@ -44,6 +44,7 @@ func FormatLocks(lockspace, name string, dumps []KindDump) string {
 	if len(entries.rows) == 1 && demotedNode == 0 {
 		return joinLines(append(lines, "no holders and no waiters"))
 	}
+	entries.removeEmptyColumns("USER", "LABELS")
 	lines = append(lines, entries.formatLines()...)
 	if omittedCount > 0 {
 		lines = append(lines, fmt.Sprintf("and %s more", formatCount(omittedCount)))
@@ -86,5 +87,28 @@ func addLockRow(entries *table, kind fmt.Stringer, state string, entry loftlock.
 		age = formatAge(entry)
 	}
 	entries.addRow(kind.String(), state, formatMode(entry), formatIdentifier(entry.Node), entry.Host,
-		formatIdentifier(entry.PID), formatIdentifier(entry.Sequence), age, entry.Command)
+		formatIdentifier(entry.PID), formatIdentifier(entry.Sequence), age, entry.Command, entry.User, entry.Labels.String())
+}
+
+// FormatBlocker completes the sentence "the lock is" for a holder, or for a waiter that is ahead.
+func FormatBlocker(entry loftlock.LockEntry) string {
+	text := "held"
+	if entry.Ticket != 0 {
+		text = "awaited"
+	}
+	text += " in " + formatMode(entry) + " by "
+	if entry.User != "" {
+		text += Escape(entry.User) + ", "
+	}
+	if entry.PID != 0 {
+		text += fmt.Sprintf("process %d (%s) on ", entry.PID, Escape(entry.Command))
+	}
+	text += fmt.Sprintf("node %d (%s)", entry.Node, Escape(entry.Host))
+	if entry.Sequence != 0 {
+		text += " for " + formatAge(entry)
+	}
+	if entry.Labels != "" {
+		text += ", with " + Escape(entry.Labels.String())
+	}
+	return text
 }

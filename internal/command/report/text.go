@@ -3,6 +3,7 @@
 package report
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -44,6 +45,20 @@ func (t *table) addRow(cells ...string) {
 		}
 	}
 	t.rows = append(t.rows, cells)
+}
+
+// removeEmptyColumns removes those of headers in which no row has a value.
+func (t *table) removeEmptyColumns(headers ...string) {
+	for _, header := range headers {
+		column := slices.Index(t.rows[0], header)
+		if slices.ContainsFunc(t.rows[1:], func(row []string) bool { return row[column] != "-" }) {
+			continue
+		}
+		t.isRightAligned = slices.Delete(t.isRightAligned, column, column+1)
+		for index := range t.rows {
+			t.rows[index] = slices.Delete(t.rows[index], column, column+1)
+		}
+	}
 }
 
 func (t *table) formatLines() []string {

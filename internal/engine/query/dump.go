@@ -14,7 +14,7 @@ import (
 // This file assembles a dump on the asking node.
 
 // dumpEntryCost is the memory that an entry is charged, with its command.
-const dumpEntryCost = 192
+const dumpEntryCost = 224
 
 type dump struct {
 	wire.LockDump
@@ -24,6 +24,7 @@ type dump struct {
 	isOutdated       bool
 	isDescribing     bool
 	undescribedCount int
+	labelBytes       int
 }
 
 type dumpEntry struct {
@@ -40,7 +41,7 @@ type dumpEntry struct {
 type entryReference struct{ token, index uint32 }
 
 func (s *Service) clearDump(cleared *dump) {
-	*s.Memory.HeapBytes -= len(cleared.entries) * dumpEntryCost
+	*s.Memory.HeapBytes -= len(cleared.entries)*dumpEntryCost + cleared.labelBytes
 	*cleared = dump{}
 }
 
@@ -145,6 +146,9 @@ func (s *Service) handleDescription(_ view.MemberID, message peer.Description) {
 		return
 	}
 	entry.state, entry.PID, entry.Command = message.State, int32(message.PID), string(message.Command)
+	entry.Holder = wire.Holder{User: string(message.User), Labels: wire.Labels(message.Labels)}
+	*s.Memory.HeapBytes += len(message.Labels)
+	pending.dump.labelBytes += len(message.Labels)
 	entry.Sequence, entry.AgeSeconds, entry.WasReplayed = message.Sequence, int64(message.AgeSeconds), message.WasReplayed
 	pending.dump.undescribedCount--
 	if pending.dump.undescribedCount == 0 {

@@ -39,11 +39,11 @@ func (r *Requester) DescribeLock(message *peer.Describe) peer.LockDetails {
 	switch lock := r.findDescribedLock(cell, message); {
 	case lock == nil:
 	case !lock.isCarrier(r.getLockBinding(lock)):
-		return r.describeClientLock(lock)
+		return r.describeClientLock(cell)
 	default:
 		for member := range r.combiner.rings.eachMember(cell) {
 			if r.combiner.rings.getJoinCount(member) == message.MemberIndex {
-				details = r.describeClientLock(r.getLock(member))
+				details = r.describeClientLock(member)
 			}
 		}
 		details.MemberCount = r.combiner.rings.getJoinCount(cell)
@@ -61,10 +61,12 @@ func (r *Requester) DescribeLock(message *peer.Describe) peer.LockDetails {
 	return details
 }
 
-func (r *Requester) describeClientLock(lock *lockRecord) peer.LockDetails {
+func (r *Requester) describeClientLock(cell arena.Cell) peer.LockDetails {
+	lock, holder := r.getLock(cell), r.describeHolder(cell)
 	client := r.sessions.byID[r.getLockBinding(lock).session]
 	details := peer.LockDetails{State: peer.LockWaiting, PID: uint32(client.pid)}
 	details.Command = []byte(client.command[:min(len(client.command), peer.MaxCommandLength)])
+	details.User, details.Labels = []byte(holder.User), []byte(holder.Labels)
 	if lock.getMode().IsValid() {
 		details.State, details.Sequence = peer.LockGranted, lock.sequence.Load()
 		details.AgeSeconds, details.WasReplayed = r.getAgeSeconds(lock), r.IsBeforeStart(details.Sequence)

@@ -37,6 +37,7 @@ func (r *Requester) newReplay(cell arena.Cell) *wire.Request {
 	lockspace, _ := resource.SplitGroupKey(key)
 	return &wire.Request{
 		Type: wire.RequestLock, Owner: r.getOwner(r.getBindingCell(lock)).ID, Range: r.loadRange(cell, lock), Replay: new(wire.Replay),
+		Labels:    []byte(r.describeHolder(cell).Labels),
 		Lockspace: lockspace, Name: resource.AppendName(nil, key, r.getFile(group, lock), r.View.GroupDigits),
 		Modes: [...]resource.Mode{resource.NoMode, resource.NoMode, resource.NoMode},
 		Flags: selectFlags(lock.has(lockNotify), wire.FlagNotify) | selectFlags(lock.has(lockNotifyTry), wire.FlagNotifyTry) |

@@ -81,10 +81,8 @@ func (s *listingStep) visitRequest(cell arena.Cell, request *requestRecord, id S
 	if index < int(request.grantedCount) || !s.collector.CountLock(true, age) {
 		return
 	}
-	entry := &wire.ListedLock{Mode: request.modes[index], IsWaiting: true, Age: age}
-	if index == int(request.grantedCount) {
-		entry.Ticket = request.ticket.Load()
-	}
+	entry := s.describeWaiter(cell, request, index)
+	entry.Age = age
 	s.addEntry(cell, entry)
 }
 
@@ -115,20 +113,23 @@ func splitKey(key []byte) (lockspace, stem []byte) {
 	return lockspace, stem
 }
 
-// addEntry completes entry with the resource and the process of a lock.
 func (s *listingStep) addEntry(cell arena.Cell, entry *wire.ListedLock) {
-	lock := s.getLock(cell)
-	binding := s.getLockBinding(lock)
-	group, client := s.Groups.Get(binding.group), s.sessions.byID[binding.session]
-	key := s.Groups.LoadKey(group)
-	lockspace, _ := splitKey(key)
-	entry.Lockspace = bytes.Clone(lockspace)
-	entry.Name = resource.AppendName(nil, key, s.getFile(group, lock), s.View.GroupDigits)
-	entry.Kind, entry.Range = lock.getKind(), s.loadRange(cell, lock)
-	entry.PID, entry.Command = client.pid, client.command
-	if !s.collector.IsVisible(binding.session) {
+	if s.completeEntry(cell, entry); !s.collector.IsVisible(s.getLockBinding(s.getLock(cell)).session) {
 		s.filter.Conceal(entry)
 	}
 	s.Cells.AddWork(workPerListedLock)
 	s.collector.AddLock(entry)
+}
+
+// completeEntry adds the resource and the process of a lock to entry.
+func (r *Requester) completeEntry(cell arena.Cell, entry *wire.ListedLock) {
+	lock := r.getLock(cell)
+	binding := r.getLockBinding(lock)
+	group, client := r.Groups.Get(binding.group), r.sessions.byID[binding.session]
+	key := r.Groups.LoadKey(group)
+	lockspace, _ := splitKey(key)
+	entry.Lockspace = bytes.Clone(lockspace)
+	entry.Name = resource.AppendName(nil, key, r.getFile(group, lock), r.View.GroupDigits)
+	entry.Kind, entry.Range = lock.getKind(), r.loadRange(cell, lock)
+	entry.PID, entry.Command, entry.Holder = client.pid, client.command, r.describeHolder(cell)
 }

@@ -16,6 +16,8 @@ import (
 type Fault struct {
 	// SyncDelay is added to each fsync.
 	SyncDelay time.Duration
+	// IsUninterruptible keeps even a killed caller in that delay.
+	IsUninterruptible bool
 	// SyncError and WriteError, unless zero, are the results of fsync and of write.
 	SyncError, WriteError syscall.Errno
 }
@@ -31,7 +33,8 @@ type activeFault struct {
 // Disk is a mounted file system that stores its files in a temporary directory.
 type Disk struct {
 	fuse.RawFileSystem
-	fault atomic.Pointer[activeFault]
+	fault            atomic.Pointer[activeFault]
+	delayedSyncCount atomic.Int64
 }
 
 // Mount mounts an empty disk at mountPoint until the test ends. It skips the test without FUSE.
@@ -82,9 +85,15 @@ func (d *Disk) InjectFault(fault Fault) (remove func()) {
 	}
 }
 
+// CountDelayedSyncs returns the number of calls of fsync that have met a fault.
+func (d *Disk) CountDelayedSyncs() int64 { return d.delayedSyncCount.Load() }
+
 // Fsync implements fuse.RawFileSystem.
 func (d *Disk) Fsync(cancel <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	if fault := d.fault.Load(); fault != nil {
+		if d.delayedSyncCount.Add(1); fault.IsUninterruptible {
+			cancel = nil
+		}
 		select {
 		case <-time.After(fault.SyncDelay):
 		case <-fault.removed:

@@ -3,6 +3,7 @@ package peer
 import (
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 // Action is what a Query asks of a group's master.
@@ -146,8 +147,12 @@ func (m QueryEnd) Code(c *Coder) QueryEnd {
 	return m
 }
 
-// MaxCommandLength bounds Description.Command.
-const MaxCommandLength = 256
+const (
+	// MaxCommandLength bounds Description.Command. Linux keeps 15 bytes of a program's name.
+	MaxCommandLength = 32
+	// maxDetailsLength also holds a user's number and the labels, each with its length.
+	maxDetailsLength = MaxCommandLength + 16 + wire.MaxLabelsLength
+)
 
 // Describe asks a lock's node about the entry at EntryIndex of a dump. Description answers it.
 type Describe struct {
@@ -171,7 +176,7 @@ func (m Describe) Code(c *Coder) Describe {
 	code8(c, &m.Kind)
 	code8(c, &m.MemberIndex)
 	code16(c, &m.Worker)
-	codePadding(c, MaxCommandLength)
+	codePadding(c, maxDetailsLength)
 	return m
 }
 
@@ -189,11 +194,11 @@ const (
 
 // LockDetails holds what only a lock's own node knows.
 type LockDetails struct {
-	State      LockState
-	PID        uint32
-	Command    []byte
-	Sequence   uint64
-	AgeSeconds uint32
+	State                 LockState
+	PID                   uint32
+	Command, User, Labels []byte
+	Sequence              uint64
+	AgeSeconds            uint32
 	// WasReplayed says that AgeSeconds counts from a replay.
 	WasReplayed bool
 	// MemberCount is the number of locks that have joined a carrier, or zero.
@@ -225,6 +230,8 @@ func (m Description) Code(c *Coder) Description {
 	codeEnum(c, &m.State, lockStateCount)
 	code32(c, &m.PID)
 	codeBytes(c, &m.Command)
+	codeBytes(c, &m.User)
+	codeBytes(c, &m.Labels)
 	code64(c, &m.Sequence)
 	code32(c, &m.AgeSeconds)
 	codeFlags(c, &m.WasReplayed)

@@ -1,0 +1,236 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
+	"github.com/lofthouse-pictures/loftlock/internal/transport"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// `loftlock evict` never takes a lock away. It kills the processes that can use it, and their exit releases it as usual.
+
+const (
+	// evictQuery is followed by a remoteEviction in JSON, and answered with an evictionAnswer.
+	evictQuery = 'e'
+	// After evictionTimeout the operator learns what the eviction waits for, and it continues.
+	evictionTimeout = 10 * time.Second
+	// releaseTimeout is the time for the exit of a killed process to release its locks.
+	releaseTimeout      = 3 * time.Second
+	releasePollInterval = 10 * time.Millisecond
+	maxReasonLength     = 200
+)
+
+type remoteEviction struct {
+	SourceNode  uint32 `json:"source_node"`
+	Incarnation uint64 `json:"incarnation"`
+	PID         int32  `json:"pid"`
+	Reason      string `json:"reason"`
+}
+
+type evictionAnswer struct {
+	wire.Eviction
+	Error string `json:"error,omitempty"`
+}
+
+// evictionTarget is the connections of one process.
+type evictionTarget struct {
+	clients  []*client
+	sessions []registry.Session
+	// inodes has the files on which a mount holds or awaits advisory locks for the process.
+	inodes    []uint64
+	process   registry.Process
+	lockCount int
+}
+
+func (d *Daemon) requestEviction(call adminCall, request *wire.AdminRequest) {
+	if request.PID <= 0 {
+		call.fail(wire.StatusInvalid, fmt.Errorf("pid is %d: expected a positive number", request.PID))
+		return
+	}
+	found := d.findMember(call, request.Node)
+	if found == nil {
+		return
+	}
+	member := *found
+	eviction := remoteEviction{
+		SourceNode: d.getNode(), Incarnation: member.Incarnation, PID: request.PID,
+		Reason: strings.ToValidUTF8(request.Reason[:min(len(request.Reason), maxReasonLength)], ""),
+	}
+	call.finishAsync(func(ctx context.Context) (any, error) {
+		if member.Node == eviction.SourceNode {
+			return d.evictProcess(eviction)
+		}
+		return d.sendRemoteEviction(ctx, &member, eviction)
+	})
+}
+
+func (d *Daemon) sendRemoteEviction(ctx context.Context, member *view.Member, eviction remoteEviction) (wire.Eviction, error) {
+	var answer evictionAnswer
+	dialContext, cancel := context.WithTimeout(ctx, remoteAnswerTimeout)
+	defer cancel()
+	conn, err := d.transport.Dial(dialContext, member.Address, transport.ChannelAdmin)
+	if err == nil {
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+		_, err = conn.Write([]byte{evictQuery})
+		err = cmp.Or(err, json.NewEncoder(conn).Encode(eviction), json.NewDecoder(io.LimitReader(conn, maxStatusAnswerLength)).Decode(&answer))
+	}
+	if err != nil {
+		return answer.Eviction, fmt.Errorf("node %d has not answered (%w): repeat the command if its daemon restarts; "+
+			"otherwise its fence releases all its locks, and `loftlock fence node %d` starts that", member.Node, err, member.Node)
+	}
+	if answer.Error != "" {
+		err = errors.New(answer.Error)
+	}
+	return answer.Eviction, err
+}
+
+// serveRemoteEviction answers an evictQuery. The other side reports a missing answer.
+func (d *Daemon) serveRemoteEviction(conn *transport.Conn) {
+	var request remoteEviction
+	_ = conn.SetDeadline(time.Now().Add(coordinatorTimeout)) // The transfers then fail too.
+	if json.NewDecoder(io.LimitReader(conn, wire.MaxRequestFrameLength)).Decode(&request) != nil {
+		return
+	}
+	result, err := d.evictProcess(request)
+	answer := evictionAnswer{Eviction: result}
+	if err != nil {
+		answer.Error = err.Error()
+	}
+	_ = json.NewEncoder(conn).Encode(answer)
+}
+
+// evictProcess runs outside the loop.
+func (d *Daemon) evictProcess(request remoteEviction) (result wire.Eviction, err error) {
+	var target evictionTarget
+	if stopError := d.runInline(func() { target, err = d.findEvictionTarget(request) }); stopError != nil || err != nil {
+		return result, cmp.Or(stopError, err)
+	}
+	result.Command, result.LockCount = target.clients[0].command, target.lockCount
+	d.logger.Info("evicting a process for an operator", "pid", request.PID, "command", result.Command,
+		"lock_count", result.LockCount, "source", request.SourceNode, "reason", request.Reason)
+	kill, outcome := new(registry.HolderKill), make(chan error, 1)
+	d.goroutines.Go(func() {
+		err := d.killHolder(kill, &target)
+		killedPIDs, _ := kill.GetProgress()
+		d.logger.Info("an eviction has ended", "pid", request.PID, "killed_pids", killedPIDs, "error", err)
+		outcome <- err
+	})
+	select {
+	case err = <-outcome:
+		result.KilledPIDs, _ = kill.GetProgress()
+	case <-time.After(evictionTimeout):
+		_, obstacle := kill.GetProgress()
+		err = fmt.Errorf("%s; the eviction continues by itself once the storage answers", cmp.Or(obstacle, "its connection is still open"))
+	}
+	if errors.Is(err, syscall.EPERM) {
+		err = fmt.Errorf("%w; kill the process and its descendants on that node, or run its daemon as root", err)
+	}
+	if err != nil {
+		err = fmt.Errorf("the locks of process %d are still held: %w; `loftlock fence node %d` ends all locks of the node", request.PID, err, d.getNode())
+	}
+	return result, err
+}
+
+func (d *Daemon) findEvictionTarget(request remoteEviction) (target evictionTarget, err error) {
+	if request.Incarnation != d.incarnation || d.replay.isActive() {
+		return target, fmt.Errorf("the daemon of node %d is restarting: try again", d.getNode())
+	}
+	for m := range d.mounts {
+		if m.pid == request.PID && !m.hasEnded {
+			return target, fmt.Errorf("process %d is the mount at %q, which holds its locks for all its users and gives them up when they "+
+				"close their files: end the program that has the file open", request.PID, m.Mountpoint)
+		}
+	}
+	for c := range d.clients {
+		if c.getDisplayPID() == request.PID && c.hasSession && c.hasLockState() {
+			target.clients = append(target.clients, c)
+		}
+	}
+	if len(target.clients) == 0 {
+		return target, fmt.Errorf("process %d neither holds nor awaits a lock on node %d: expected a PID that `loftlock locks` shows",
+			request.PID, d.getNode())
+	}
+	// A connection can outlive its process, and a later one with the same PID is not meant.
+	getStart := func(c *client) uint64 { return c.getDisplayProcess().StartTicks }
+	oldest := slices.MinFunc(target.clients, func(first, second *client) int { return cmp.Compare(getStart(first), getStart(second)) })
+	target.clients = slices.DeleteFunc(target.clients, func(c *client) bool { return getStart(c) != getStart(oldest) })
+	target.process = oldest.getDisplayProcess()
+	for _, c := range target.clients {
+		target.lockCount += c.heldCount
+		if c.mount != nil && c.mount.id != mountlink.IOSession {
+			target.inodes = slices.AppendSeq(slices.AppendSeq(target.inodes, maps.Values(c.mount.handles)), maps.Values(c.mount.pendingIDs))
+		} else if c.mount == nil {
+			target.sessions = append(target.sessions, registry.Session{Process: target.process, Socket: c.socket})
+		}
+	}
+	return target, nil
+}
+
+func (c *client) getDisplayProcess() registry.Process {
+	if c.proxy != nil {
+		return c.proxy.session.Process
+	}
+	return c.displayProcess
+}
+
+// hasLockedFile reports whether the process has one of its advisory locks' files open. Otherwise its PID may have been reused.
+func (t *evictionTarget) hasLockedFile() bool {
+	return len(t.inodes) > 0 && slices.ContainsFunc(procfs.ListOpenFiles(int(t.process.PID)), func(file procfs.OpenFile) bool {
+		return file.Mount.FSType == mountType && (file.Inode == 0 || slices.Contains(t.inodes, file.Inode))
+	})
+}
+
+// killHolder returns nil once the locks of target are released.
+func (d *Daemon) killHolder(kill *registry.HolderKill, target *evictionTarget) error {
+	if target.hasLockedFile() {
+		target.sessions = append(target.sessions, registry.Session{Process: target.process})
+	}
+	// The second attempt kills the ancestors that the first has spared, if they have not ended.
+	for range 2 {
+		if err := kill.Run(d.ctx, target.sessions, listProtectedProcesses()); err != nil {
+			return err
+		}
+		if d.waitForRelease(target.clients) {
+			return nil
+		}
+	}
+	if len(target.inodes) > 0 {
+		return errors.New("another process shares the open file of a flock(2) or OFD lock: end it on that node, where `fuser FILE` lists it")
+	}
+	return errors.New("a process that the daemon cannot see has its connection: end it on that node, where `ss -xp` lists it")
+}
+
+func (d *Daemon) waitForRelease(clients []*client) (isReleased bool) {
+	isHolding := func(c *client) bool { return !c.isClosed && c.hasLockState() }
+	for deadline := time.Now().Add(releaseTimeout); time.Now().Before(deadline); time.Sleep(releasePollInterval) {
+		if d.runInline(func() { isReleased = !slices.ContainsFunc(clients, isHolding) }) != nil || isReleased {
+			break
+		}
+	}
+	return isReleased
+}
+
+// listProtectedProcesses returns the daemon and its ancestors.
+func listProtectedProcesses() map[int]bool {
+	isProtected := map[int]bool{1: true}
+	for pid := os.Getpid(); pid > 0; pid = registry.GetParentPID(pid) {
+		isProtected[pid] = true
+	}
+	return isProtected
+}
