@@ -234,6 +234,7 @@ func (c *client) close() {
 	c.pending, c.labels = pendingRequests{}, labelTable{}
 	c.updateCharges()
 	delete(d.clients, c)
+	d.numberGate.removeClient(c)
 	if c.hasReservation {
 		d.replay.reservations.addCount(c.pid, 1)
 	}

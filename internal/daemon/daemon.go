@@ -284,7 +284,7 @@ func (d *Daemon) openResources() (err error) {
 		d.logger.Warn("the previous daemon's locks stay until it is fenced", "error", err)
 	}
 	d.loadInheritedSessions()
-	d.numberGate = numberGate{isClosed: d.config.IsNodeAutomatic, isResuming: d.expectsResumptions()}
+	d.numberGate = newNumberGate(d.config.IsNodeAutomatic, d.expectsResumptions())
 	d.keepCapForReplay()
 	d.readDrainRecord()
 	serveMetrics, err := d.listenForMetrics(d.expectsResumptions())
@@ -458,7 +458,6 @@ func (d *Daemon) closeLoop() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.isStopped = true
-	d.numberGate.closeDescriptors()
 	d.mesh.Close()
 	d.loop.Close()
 	if d.engine != nil {

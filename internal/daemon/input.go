@@ -65,9 +65,11 @@ func (d *Daemon) decodeRequests(data []byte, maxCount int) ([]wire.Request, erro
 	return d.requests[:maxCount], nil
 }
 
-// canHandle reports whether there is memory for request. If not, it and the client's later requests wait.
+// canHandle reports whether there is memory for request, and a node number for a hello. If not, it and the client's later requests wait.
 func (c *client) canHandle(request *wire.Request) bool {
 	switch request.Type {
+	case wire.RequestHello:
+		return c.daemon.numberGate.admitHello(c)
 	case wire.RequestAdmin:
 		return !c.mustDelayAdminCall(request)
 	case wire.RequestLock:

@@ -130,7 +130,7 @@ func (d *Daemon) applyView(next *view.View) {
 	d.restoreSeals(self)
 	d.engine.SetPolicyPaused(d.isPolicyPaused)
 	d.mesh.Start(d.engine, self, next)
-	d.openNumberGate()
+	d.numberGate.open(d.getNode())
 	d.applyViewToReplay()
 }
 

@@ -27,6 +27,14 @@ type testMount struct {
 // connectMount first sends each of messages with a FUSE device.
 func connectMount(t *testing.T, node *Daemon, messages ...mountlink.Message) *testMount {
 	t.Helper()
+	connected := dialMount(t, node, messages...)
+	connected.expectEvent(wire.EventWelcome)
+	return connected
+}
+
+// dialMount is connectMount without the wait for the welcome.
+func dialMount(t *testing.T, node *Daemon, messages ...mountlink.Message) *testMount {
+	t.Helper()
 	socket, err := unixsocket.Dial(t.Context(), node.config.Socket.Path+mountlink.SocketSuffix)
 	checkError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
@@ -49,7 +57,6 @@ func connectMount(t *testing.T, node *Daemon, messages ...mountlink.Message) *te
 	client := &testClient{t: t, reader: bufio.NewReader(connection)}
 	client.conn, _ = connection.(*net.UnixConn)
 	client.sendRequest(wire.Request{Type: wire.RequestHello, MinVersion: 1, MaxVersion: wire.MaxClientVersion})
-	client.expectEvent(wire.EventWelcome)
 	return &testMount{client, socket, changes}
 }
 

@@ -20,8 +20,12 @@ func TestClientsOfAnAutomaticWorkerLearnItsFinalNumber(t *testing.T) {
 	settings.Address, settings.Listen, settings.DataDirectory = config.Automatic, "127.0.0.1:0", t.TempDir()
 	settings.Socket.Path = filepath.Join(settings.DataDirectory, "socket")
 	worker := startDaemon(t, &settings)
-	if refusal := dialDaemon(t, worker).expectEvent(wire.EventFatal); !strings.Contains(string(refusal.Payload), "none of the seeds") {
-		t.Errorf("refusal = %q, expected the reason for which the worker has not joined", refusal.Payload)
+	early := dialDaemon(t, worker)
+	early.sendRequest(wire.Request{Type: wire.RequestHello, MinVersion: 1, MaxVersion: 9})
+	for _, refused := range []*testClient{early, dialMount(t, worker).testClient} {
+		if refusal := refused.expectEvent(wire.EventFatal); !strings.Contains(string(refusal.Payload), "none of the seeds") {
+			t.Errorf("refusal = %q, expected the reason for which the worker has not joined", refusal.Payload)
+		}
 	}
 
 	server := connectClient(t, startDaemons(t, configs)[0])

@@ -157,7 +157,7 @@ func (c *client) endTurn() {
 
 // mayResumeInput waits for room for many requests, since each resumption copies the unhandled input.
 func (c *client) mayResumeInput() bool {
-	return c.hasUnhandledInput && (c.deferred.getLength() <= c.getLimits().deferredBytes/2 || c.hasHungUp())
+	return c.hasUnhandledInput && (c.deferred.getLength() <= c.getLimits().deferredBytes/2 || c.hasHungUp()) && !c.daemon.numberGate.isWaiting(c)
 }
 
 // requestTurn queues the client if it has work left. One that waits for its session is queued when that opens.

@@ -23,7 +23,7 @@ type notification struct {
 }
 
 func (d *Daemon) listenForClients() error {
-	if err := d.listenOnSocket(d.config.Socket.Path, d.acceptClient); err != nil {
+	if err := d.listenOnSocket(d.config.Socket.Path, func(descriptor int) { d.attachClient(descriptor) }); err != nil {
 		return err
 	}
 	return d.listenForMounts()
