@@ -12,10 +12,12 @@ type switchFault struct {
 	*simulator
 	rack        []*simHost
 	resumeTimes map[[2]uint32]time.Duration
+	// maxVoterBackoff bounds the delay of the connections to the voters.
+	maxVoterBackoff time.Duration
 }
 
 func (s *simulator) newSwitchFault(rack ...*simHost) *switchFault {
-	f := &switchFault{simulator: s, rack: rack, resumeTimes: map[[2]uint32]time.Duration{}}
+	f := &switchFault{simulator: s, rack: rack, resumeTimes: map[[2]uint32]time.Duration{}, maxVoterBackoff: time.Second}
 	s.packets.getAction = func(from, to *simHost) filterAction {
 		if s.now < f.resumeTimes[[2]uint32{min(from.node, to.node), max(from.node, to.node)}] {
 			return filterDrop
@@ -30,12 +32,12 @@ func (f *switchFault) cutConnection(first, second *simHost, duration time.Durati
 	f.resumeTimes[key] = max(f.resumeTimes[key], f.now+duration)
 }
 
-// cutRack returns at the end of the cut. Connections to voters resume within 1 s of that, and others within maxBackoff.
+// cutRack returns at the end of the cut. Each connection resumes within maxBackoff of that.
 func (f *switchFault) cutRack(duration, maxBackoff time.Duration) {
 	for _, inside := range f.rack {
 		for _, outside := range f.hosts {
 			if f.isVoterHost(outside) {
-				f.cutConnection(inside, outside, duration+f.drawDuration(min(maxBackoff, time.Second)))
+				f.cutConnection(inside, outside, duration+f.drawDuration(min(maxBackoff, f.maxVoterBackoff)))
 			} else if !slices.Contains(f.rack, outside) {
 				f.cutConnection(inside, outside, duration+f.drawDuration(maxBackoff))
 			}
@@ -57,6 +59,29 @@ func TestRepeatedCutsOfARackFenceNobody(t *testing.T) {
 			}
 			s.runFor(promisedResumptionLimit)
 			s.requireDeadNodes()
+		})
+	}
+}
+
+// The connections to the voters resume at once, so each outage ends before most probes of its members have a result.
+// Any other connection can stay down through a whole gap.
+func TestBriefSuspicionsOfAFlappingRackFenceNobody(t *testing.T) {
+	t.Parallel()
+	for _, cutDuration := range []time.Duration{2 * time.Second, 2500 * time.Millisecond, 3 * time.Second} {
+		t.Run(cutDuration.String(), func(t *testing.T) {
+			t.Parallel()
+			runSeeds(t, simOptions{nodeCount: 24, voterCount: 5}, func(s *simulator) {
+				s.startLockService()
+				s.runFor(DefaultFailureTimeout)
+				fault := s.newSwitchFault(s.hosts[17:]...)
+				fault.maxVoterBackoff = 100 * time.Millisecond
+				for range 15 {
+					fault.cutRack(cutDuration, 2*time.Second)
+					s.runFor(1500*time.Millisecond + s.drawDuration(time.Second))
+				}
+				s.runFor(promisedResumptionLimit)
+				s.requireDeadNodes()
+			})
 		})
 	}
 }

@@ -10,8 +10,12 @@ import (
 
 // This file has rule 6: an outage is evidence against its own member under rule 2, and for no other rule.
 
-// outageRoundMargin rounds after an outage belong to it, since connections resume one by one.
-const outageRoundMargin = 2
+const (
+	// outageRoundMargin rounds after an outage belong to it, since connections resume one by one.
+	outageRoundMargin = 2
+	// A single connection can resume up to reconnectionRoundCount rounds late, by TCP's backoff.
+	reconnectionRoundCount = 4
+)
 
 // noOutage precedes every reading of the quorum clock, also one from before the term.
 const noOutage time.Duration = math.MinInt64 / 2
@@ -32,10 +36,10 @@ func (d *Detector) listRecentOutages() (outages []Outage) {
 	return outages
 }
 
-// updateOutage extends the outage of the suspect m while it is part of a mass failure, and a majority of the observers
-// gets no answer from it. A single suspect may be losing packets instead.
+// updateOutage extends the outage of the suspect m while it is part of a mass failure, and no observer reaches it or a majority
+// misses it. The first needs no missed probe, since an outage can end before any result. A single suspect may be losing packets instead.
 func (d *Detector) updateOutage(m *memberState, results tally) {
-	if m.isLateWithOthers && results.isMajority(results.silentCount) {
+	if m.isLateWithOthers && (results.reachedCount == 0 || results.isMajority(results.silentCount)) {
 		m.pendingOutageEnd = d.quorumTime + outageRoundMargin*d.timing.round
 	}
 }
@@ -44,8 +48,9 @@ func (d *Detector) updateOutage(m *memberState, results tally) {
 func (d *Detector) finishOutage(m *memberState, hasPaused bool) {
 	if m.pendingOutageEnd != noOutage && !hasPaused {
 		m.outageEnd = m.pendingOutageEnd
-		// The ages have counted the start of the outage, when m was no suspect yet.
-		countedTime := newTiming(m.FailureTimeout).suspicion
+		// The ages have counted the start of the outage, when m was no suspect yet, and maybe a reconnection after the last one.
+		// So the gaps between outages add up to a verdict only if a healthy link would have resumed in them.
+		countedTime := newTiming(m.FailureTimeout).suspicion + reconnectionRoundCount*d.timing.round
 		for ends, link := range d.links {
 			if ends[0] == m.ID || ends[1] == m.ID {
 				link.ProbeAge, link.ReportAge = max(0, link.ProbeAge-countedTime), max(0, link.ReportAge-countedTime)
