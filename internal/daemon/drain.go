@@ -271,7 +271,7 @@ func (d *Daemon) advanceDrain(mayLeave bool) error {
 // discountStalls keeps a stall of this node or of another from counting toward handoverTimeout.
 func (d *Daemon) discountStalls() {
 	if drain := &d.drain; d.now-drain.progressTime >= handoverProbeDelay {
-		if d.engine.ProbePeers(); d.hasSilentMember() || d.now-drain.pollTime >= handoverProbeDelay {
+		if d.engine.ProbePeers(); len(d.listSilentNodes(false, nil)) > 0 || d.now-drain.pollTime >= handoverProbeDelay {
 			drain.progressTime = d.now - handoverProbeDelay
 		}
 	}

@@ -50,6 +50,7 @@ type replayState struct {
 	startTime   time.Duration
 	// progressTime is when a lock was last adopted, or the replay had a cause to wait that will end.
 	progressTime time.Duration
+	silence      silenceTracker
 	sessions     []*inheritedSession
 	reservations connectionReservations
 	// isRefused says that the daemon will not join as a successor.
@@ -184,12 +185,17 @@ func (d *Daemon) superviseReplay() {
 	var checkDuration, stallTime time.Duration
 	for isRunning := true; isRunning; {
 		var awaited []*inheritedSession
-		hasPendingFence := stallTime >= d.config.FailureTimeout && len(d.runner.GetLocalStatus().Fences) > 0
+		var fencedNodes []uint32
+		if stallTime >= d.config.FailureTimeout {
+			for _, pending := range d.runner.GetLocalStatus().Fences {
+				fencedNodes = append(fencedNodes, pending.Node)
+			}
+		}
 		err := d.runInline(func() {
 			// The later phases wait only for other nodes.
 			if isRunning = d.replay.phase == replayAwaitingClients || d.replay.phase == replayAwaitingEngine; isRunning {
 				awaited = d.checkAwaitedSessions(exited)
-				d.checkReplayProgress(hasPendingFence)
+				d.checkReplayProgress(fencedNodes)
 				isRunning, stallTime = d.replay.phase != replayFailed, d.getReplayStallTime()
 			}
 		})
@@ -279,9 +285,10 @@ func (d *Daemon) getReplayStallTime() time.Duration {
 
 // checkReplayProgress does not count the time without a lease or with another node silent, which must not get this one
 // fenced. A silent node need not be demoted, and may delay the replay by way of a third.
-func (d *Daemon) checkReplayProgress(hasPendingFence bool) {
+func (d *Daemon) checkReplayProgress(fencedNodes []uint32) {
 	state := &d.replay
-	if d.leaseDeadline <= d.now || d.hasSilentMember() || d.getReplayStallTime() >= d.config.FailureTimeout && (hasPendingFence || d.hasDemotedWorker()) {
+	silentNodes := d.listSilentNodes(d.getReplayStallTime() >= d.config.FailureTimeout, fencedNodes)
+	if d.leaseDeadline <= d.now || state.silence.explainsStall(d.now, state.progressTime, d.config.FailureTimeout, silentNodes) {
 		state.progressTime = d.now
 	}
 	stallTime := d.getReplayStallTime()
@@ -290,21 +297,6 @@ func (d *Daemon) checkReplayProgress(hasPendingFence bool) {
 	} else if stallTime >= d.config.FailureTimeout {
 		d.engine.ProbePeers()
 	}
-}
-
-func (d *Daemon) hasSilentMember() bool {
-	isDemoted := func(member view.Member) bool { return member.IsDemoted() && member.Successor == 0 }
-	return len(d.engine.GetSuspects()) > 0 || slices.ContainsFunc(d.view.Members, isDemoted)
-}
-
-// hasDemotedWorker visits every worker. The rounds and rebuilds that a replay needs wait for the silent ones.
-func (d *Daemon) hasDemotedWorker() bool {
-	for worker := range d.view.Workers.All() {
-		if worker.IsDemoted() && worker.Successor == 0 {
-			return true
-		}
-	}
-	return false
 }
 
 func (d *Daemon) failReplay(reason string) {
