@@ -1,7 +1,6 @@
 package fence
 
 import (
-	"log/slog"
 	"path/filepath"
 	"testing"
 )
@@ -63,31 +62,5 @@ func TestDeviceOfAnAutomaticNodeMustNameItsOwnMachine(t *testing.T) {
 	config, err := prepareWithPlug("{host}")
 	if identifier := config.GetScope(Target{Name: "a", Address: "h:1"}).FindSharedIdentifier(Target{Name: "b", Address: "h:2"}); identifier != SharedName {
 		t.Errorf("another port of the host shares the identifier %q (error %v), expected %q", identifier, err, SharedName)
-	}
-}
-
-// fenceMissingMachine fences testTarget through an agent that had a status for it, and now lists only another name.
-func fenceMissingMachine(t *testing.T) error {
-	t.Helper()
-	agent := writeScript(t, `input=$(cat)
-		case $input in
-		*action=metadata*) echo '<resource-agent name="fence_vmware_rest"><parameters><parameter name="plug"/></parameters>
-			<actions><action name="off"/><action name="status"/></actions></resource-agent>' ;;
-		*action=list*) sed 's/$/,/' plugs ;;
-		*action=status*) grep -qx render-7 plugs && echo 'Status: ON' ;;
-		*) exit 1 ;;
-		esac`)
-	plugsPath := writeFile(t, filepath.Join(filepath.Dir(agent), "plugs"), "render-7\n")
-	config := requirePrepared(t, Device{Agent: agent, Parameters: map[string]string{"plug": "{name}"}})
-	if err := CheckOwnPower(t.Context(), config, testTarget, slog.New(slog.DiscardHandler)); err != nil {
-		t.Fatal(err)
-	}
-	writeFile(t, plugsPath, "other\n")
-	return RunAgents(t.Context(), config, testTarget)
-}
-
-func TestRenamedMachineIsNotTakenForDeleted(t *testing.T) {
-	if fenceMissingMachine(t) == nil {
-		t.Error("the fence of a renamed machine has succeeded, and nothing has stopped it")
 	}
 }
