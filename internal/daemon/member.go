@@ -145,7 +145,7 @@ func (d *Daemon) waitForRenewal() (isRenewed bool) {
 
 // renewLease is waitForRenewal with a timeout.
 func (d *Daemon) renewLease(timeout time.Duration) (isRenewed bool) {
-	minDeadline := boottime.Now() + d.runner.GetLeaseDuration()
+	minDeadline := boottime.Now() + membership.GetLeaseDuration(d.config.FailureTimeout)
 	d.runner.RenewLease()
 	d.pollUntil(timeout, func() bool {
 		d.mutex.Lock()
@@ -198,6 +198,7 @@ func (d *Daemon) applyLease(deadline time.Duration) {
 	if !isExtended {
 		return
 	}
+	d.mesh.RecordRenewal(d.now-(deadline-membership.GetLeaseDuration(d.config.FailureTimeout)), d.config.FailureTimeout/renewalTimeoutDivisor)
 	d.saveStalledClients()
 	d.publishProxyLease()
 	d.recordMemoryUsage(false)

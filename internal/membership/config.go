@@ -226,6 +226,11 @@ func newTiming(failureTimeout time.Duration) timing {
 	}
 }
 
+// GetLeaseDuration returns the time from the sending of a renewal to the end of its lease.
+func GetLeaseDuration(failureTimeout time.Duration) time.Duration {
+	return newTiming(failureTimeout).lease
+}
+
 // backoff is a delay that grows with each use.
 type backoff struct{ delay time.Duration }
 

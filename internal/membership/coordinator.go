@@ -271,7 +271,7 @@ func (c *coordinator) handleRenewal(message *Message) {
 	c.needsEpoch, c.hasSurvivor = c.needsEpoch || needsEpoch, true
 	c.announcement.noteAnswer(member.Address)
 	c.detector.RecordRenewal(c.now, r.ID, detector.Renewal{
-		HasLease: r.LeaseLeft > 0 || r.IsLeaving, IsStalled: r.IsStalled,
+		HasLease: r.LeaseLeft > 0 || r.IsLeaving, IsStalled: r.IsStalled, IsStarved: r.IsStarved,
 		HeldLocks: r.Report.HeldLocks, Unreachable: r.Report.Unreachable, PauseDuration: r.PauseDuration,
 	})
 	s.noteRenewal(r, c.now)

@@ -17,6 +17,8 @@ type probing struct {
 	// request is the latest probe request, or nil. It arrived at requestTime.
 	request     *Message
 	requestTime time.Duration
+	// linkEnd is that of the latest request.
+	linkEnd view.MemberID
 	// reportedTerm is that of the last coordinator for which sendSnapshot was called.
 	reportedTerm uint64
 }
@@ -27,7 +29,7 @@ func (m *Machine) handleProbeRequest(message *Message) {
 	if isFromEarlierTerm && m.now-p.requestTime < m.timing.election {
 		return
 	}
-	p.request, p.requestTime = message, m.now
+	p.request, p.requestTime, p.linkEnd = message, m.now, message.ProbeRequest.LinkEnd
 	p.prober.SetTargets(m.now, message.ProbeRequest.Targets)
 	m.sendProbeReport()
 }
@@ -56,7 +58,7 @@ func (m *Machine) newSnapshotReport() probeReport {
 func (m *Machine) sendProbes() {
 	targets, deadline := m.probing.prober.TakeDueTargets(m.now)
 	for _, target := range targets {
-		if !target.IsWorker && !m.isWorker() { // This evidence is costly, and decides only between two servers.
+		if target.ID == m.probing.linkEnd && !target.IsWorker && !m.isWorker() { // It decides only between two servers.
 			m.probing.prober.SetBlockedLocally(target.ID, m.config.IsBlockedLocally(target.Address))
 			m.probing.prober.ExamineSilence(target.ID, m.config.ExamineHandshakes)
 		}
@@ -105,6 +107,13 @@ func (c *coordinator) handleProbeReport(message *Message) {
 	}
 	if slices.ContainsFunc(results, isDecisive) {
 		c.planSoon(c.now)
+	}
+}
+
+func (c *coordinator) noteInputDelay(delay time.Duration) {
+	if delay > c.timing.maxLoopDelay {
+		c.workers.resumeTime = c.now
+		c.detector.RecordInputDelay(c.now, delay)
 	}
 }
 

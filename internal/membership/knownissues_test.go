@@ -121,6 +121,33 @@ var knownIssues = map[string]struct {
 		s.runFor(promisedResumptionLimit)
 		s.requireBetween("the longest later wait", service.maxWait, 0, DefaultFailureTimeout/2)
 	}},
+	"fourth start of a voter on an empty disk": {simOptions{nodeCount: 5, voterCount: 3, method: fence.MethodLease}, ": a lease", func(s *simulator) {
+		first := s.hosts[s.findCoordinator().node%3]
+		for range 4 {
+			s.rebootOnEmptyDisk(first, time.Second)
+			s.runFor(3 * time.Second)
+		}
+		s.requireServiceAfterSecondDiskLoss(first)
+	}},
+	"slow disks of all voters": {simOptions{nodeCount: 4, voterCount: 3}, "the release of the locks", func(s *simulator) {
+		dead := s.getLastHost().process
+		s.minWriteDuration = 9 * time.Second
+		s.powerOff(dead.host)
+		s.requireReleaseInTime(dead)
+	}},
+	"backlog beyond a lease": {simOptions{nodeCount: 100, workerCount: 80, voterCount: 3}, "is suspended", func(s *simulator) {
+		s.starveVoters(time.Minute)
+		s.slowCoordinator(100*time.Millisecond, time.Minute)
+		s.requireLeasesFor(30 * time.Second)
+	}},
+	"rack fails while many members are late": {simOptions{nodeCount: 100, workerCount: 80, voterCount: 3}, "the release of the locks", func(s *simulator) {
+		dead := s.getLastHost().process
+		s.starveVoters(time.Minute)
+		s.slowCoordinator(100*time.Millisecond, time.Minute)
+		s.runFor(2 * DefaultFailureTimeout)
+		s.powerOffHosts(s.hosts[90:])
+		s.requireReleaseInTime(dead)
+	}},
 	"overload beyond the failure timeout": {simOptions{nodeCount: 4, voterCount: 3}, `dead nodes = \[4\]`, func(s *simulator) {
 		s.pauseProcess(s.getLastHost(), DefaultFailureTimeout+time.Second)
 		s.runFor(promisedResumptionLimit)

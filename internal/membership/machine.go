@@ -202,6 +202,7 @@ func NewMachine(config Config, stored *store.State, seed uint64, now time.Durati
 
 // SetTime advances the machine's clock to now.
 func (m *Machine) SetTime(now time.Duration) {
+	m.noteTimerDelay(now, now-m.runDeadline)
 	if delay := now - m.runDeadline; delay > m.timing.maxLoopDelay && delay <= m.config.FailureTimeout/2 {
 		m.notePause(now, delay)
 	}
@@ -231,6 +232,19 @@ func (m *Machine) Receive(message *Message) {
 		m.dispatch(message)
 	} else if slices.Contains(m.config.Seeds, message.To.Address) || message.Probe != nil {
 		m.ownAddresses[message.To.Address] = true // It is another name of this node.
+	}
+}
+
+// ReceiveBacklog handles messages of one sender, oldest first, and skips those that a later one replaces.
+// The first has waited for inputDelay behind those of other senders, so a coordinator takes no shorter silence for a failure.
+func (m *Machine) ReceiveBacklog(messages []*Message, inputDelay time.Duration) {
+	if m.coordinator != nil {
+		m.coordinator.noteInputDelay(inputDelay)
+	}
+	for index, message := range messages {
+		if !slices.ContainsFunc(messages[index+1:], func(later *Message) bool { return later.Replaces(message) }) {
+			m.Receive(message)
+		}
 	}
 }
 

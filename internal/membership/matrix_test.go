@@ -336,6 +336,9 @@ func (c *matrixCell) runFault(fault matrixFault) (fenceCount int) {
 	if len(fenced) > 1 || slices.ContainsFunc(fenced, isHealthy) {
 		c.failf("nodes %v were fenced for a fault of node %d", fenced, c.faulty.node)
 	}
+	if longestWait := max(c.maxWait, c.maxTotalWait); longestWait > promisedResumptionLimit {
+		c.failf("a healthy node waited beyond the promised %v: %v", promisedResumptionLimit, longestWait)
+	}
 	limit := min(fault.limit+c.getFenceDuration(), promisedResumptionLimit)
 	if c.secondFault == "lossy" { // Requests also cross the lossy host's links.
 		limit = min(linkResumptionLimit+c.getFenceDuration(), promisedResumptionLimit)

@@ -51,5 +51,9 @@ func TestFirewallSignOutweighsAnyLossOfAThirdNode(t *testing.T) {
 func TestMatrixSeedsWithSlowRecovery(t *testing.T) {
 	allowFailure := func(t *testing.T) { knownissue.AllowFailure(t, "a healthy node waited|keeps its locks") }
 	runMatrixSeeds(t, [2]string{"alone", "death"}, []uint64{928930, 931943, 961964, 966973, 993015, 1072095}, allowFailure)
-	runMatrixSeeds(t, [2]string{"lossy", "restarts"}, []uint64{141143, 388392, 413416, 566567, 569571, 570571, 751752}, allowFailure)
+	runMatrixSeeds(t, [2]string{"lossy", "restarts"}, []uint64{141143, 388392, 413416, 566567, 569571, 570571}, allowFailure)
+	// This seed may miss the limit of its fault, and must keep the promised one.
+	runMatrixSeeds(t, [2]string{"lossy", "restarts"}, []uint64{751752}, func(t *testing.T) {
+		knownissue.AllowFailure(t, `a healthy node waited [\d.]+s (after the last fault|for a fault)`)
+	})
 }

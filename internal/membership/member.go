@@ -24,6 +24,7 @@ type member struct {
 	startTime time.Duration
 	// pauseDuration is the sum of the short pauses of the daemon.
 	pauseDuration time.Duration
+	starvation    starvationMeter
 	// state is the latest committed state that a coordinator has sent, or nil.
 	state *replicated.State
 	// id is zero until the node has joined.
@@ -182,8 +183,8 @@ func (m *member) newRenewal(stallDuration time.Duration) *renewal {
 		KeepsVote: m.shutdown.keepsVote, IsIdle: m.isIdle(), HasLostVote: m.hasLostVote,
 		IsStalled: stallDuration > m.timing.renewal, HasDiskFault: m.getDiskFault() != nil,
 		HasUnsavedState: !m.disk.isClean() && m.getDiskFault() == nil,
-		PauseDuration:   m.pauseDuration,
-		OffersVote:      m.offersVote, HasFalseFence: m.hasFalseFence, IsDrainForced: m.isDrainForced,
+		PauseDuration:   m.pauseDuration, IsStarved: m.starvation.isStarved(m.now, m.config.FailureTimeout),
+		OffersVote: m.offersVote, HasFalseFence: m.hasFalseFence, IsDrainForced: m.isDrainForced,
 		IsEstablished:      m.now-m.joinedTime >= m.timing.heartbeat,
 		FencingNodes:       slices.Sorted(maps.Values(m.runningJobs)),
 		FencedIncarnations: m.fencedIncarnations,

@@ -207,6 +207,7 @@ type renewal struct {
 	IsIdle              bool `json:"idle,omitempty"` // in the state with Version
 	HasLostVote         bool `json:"lost_vote,omitempty"`
 	IsStalled           bool `json:"stalled,omitempty"` // the event loop is behind
+	IsStarved           bool `json:"starved,omitempty"` // the result of starvationMeter.isStarved
 	HasDiskFault        bool `json:"disk_fault,omitempty"`
 	ReleasesPredecessor bool `json:"releases_predecessor,omitempty"`
 	// IsDrainForced says that the drain must not wait for memory on the other members.

@@ -64,6 +64,3 @@ func (m *Machine) GetMaxFailureTimeout() time.Duration {
 	}
 	return timeout
 }
-
-// GetLeaseDuration returns the time from the sending of a renewal to the end of its lease.
-func (m *Machine) GetLeaseDuration() time.Duration { return m.timing.lease }

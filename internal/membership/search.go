@@ -30,6 +30,7 @@ func (m *member) sendToCoordinator(message Message) {
 	targets := []replicated.Peer{m.target}
 	switch {
 	case m.hasCoordinator() && !message.NeedsAddressCheck:
+	case m.isAwaitingSlowCoordinator():
 	case message.Join != nil && len(message.Join.Replaceable) > 0 || message.NeedsAddressCheck:
 		// A successor has no time to wait for a seed that is powered off.
 		targets = append(targets, m.listSearchTargets()...)
@@ -43,6 +44,17 @@ func (m *member) sendToCoordinator(message Message) {
 			m.send(&addressed)
 		}
 	}
+}
+
+// isAwaitingSlowCoordinator reports whether a member of a large cluster still has its connection to the silent coordinator.
+// If that is overloaded, a search would overload the voters too. If it is paused, its successor calls each member but a demoted worker.
+func (m *member) isAwaitingSlowCoordinator() bool {
+	if m.id == 0 || m.EstimateClusterSize() <= smallClusterSize || m.replica != nil || m.catchUp != nil || m.isDemoted() ||
+		m.now-m.contactTime >= 3*m.config.FailureTimeout {
+		return false
+	}
+	coordinator := m.state.FindNode(m.target.Node)
+	return coordinator != nil && m.config.IsConnected(m.target.Address, coordinator.Incarnation)
 }
 
 func (m *member) selectSearchTargets() []replicated.Peer {

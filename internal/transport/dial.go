@@ -34,6 +34,8 @@ type dial struct {
 	segmentLength int
 	// isPaced is set for a dial in Mesh.pacedDials, where it may wait for longer than firstConnectionTime.
 	isPaced bool
+	// hasStarted is set once the dial has left its queue.
+	hasStarted atomic.Bool
 	// isDecided is set by whichever comes first: the dial's goroutine before the
 	// TLS handshake, or the loop, which thereby withdraws the dial.
 	isDecided atomic.Bool
@@ -126,6 +128,7 @@ func (m *Mesh) startDial(peer *peer) {
 	queue.submitTask(ctx, func(ctx context.Context) {
 		defer m.dials.Done()
 		defer cancel()
+		started.hasStarted.Store(true)
 		detached, err := m.dialMember(ctx, started, peer.member.Address, timeout, message)
 		if !m.options.Loop.Post(func() { m.finishDial(peer, started, detached, err) }) && err == nil {
 			eventloop.CloseDescriptor(detached.descriptor)

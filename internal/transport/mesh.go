@@ -70,6 +70,7 @@ type Mesh struct {
 	firstDials, repeatedDials *taskQueue
 	// pacedDials has a worker's first dials in a large cluster, whose workers may all start one job at once.
 	pacedDials       *taskQueue
+	pacer            *dialPacer
 	redialTimerCount int
 
 	// readyPeers have output to send in this iteration.
@@ -100,11 +101,11 @@ type peer struct {
 
 // NewMesh returns a Mesh that declines all connections until Start.
 func NewMesh(options MeshOptions) *Mesh {
-	compute := options.Transport.lockAndAdminHandshakes.compute
+	compute, pacer := options.Transport.lockAndAdminHandshakes.compute, new(dialPacer)
 	mesh := &Mesh{
 		options: options, peers: make(map[view.MemberID]*peer), idleTimeout: defaultIdleTimeout,
-		firstDials: newDialQueue(compute, dialStallAge), repeatedDials: newDialQueue(compute, dialStallAge),
-		pacedDials: newDialQueue(compute, pacedDialStallAge),
+		firstDials: newDialQueue(compute, pacer, dialStallAge), repeatedDials: newDialQueue(compute, pacer, dialStallAge),
+		pacedDials: newDialQueue(compute, pacer, pacedDialStallAge), pacer: pacer,
 	}
 	mesh.published.Store(&publishedView{replaced: make(chan struct{})})
 	return mesh
@@ -122,7 +123,9 @@ func (m *Mesh) ApplyView(next *view.View) { m.applyView(next, m.published.Load()
 func (m *Mesh) applyView(next *view.View, self view.MemberID) {
 	previous := m.published.Load().view
 	m.publishView(next, self)
-	m.isLarge = len(next.Members)+next.Workers.Len() > maxEagerMemberCount
+	memberCount := len(next.Members) + next.Workers.Len()
+	m.isLarge = memberCount > maxEagerMemberCount
+	m.pacer.setMemberCount(memberCount)
 	if previous != nil && previous.Epoch == next.Epoch {
 		for before := range next.Workers.ListChanges(previous.Workers) {
 			if before != nil && m.peers[before.ID] != nil {
@@ -188,7 +191,21 @@ func (m *Mesh) Close() {
 	for _, peer := range m.peers {
 		m.removePeer(peer)
 	}
+	m.pacer.setMemberCount(0) // A canceled dial ends only when it has started.
+	m.resumeDials()
 	m.dials.Wait()
+}
+
+// RecordRenewal reports a lease that the node has requested age ago. From maxAge on it is late, and dials start maxAge apart.
+func (m *Mesh) RecordRenewal(age, maxAge time.Duration) {
+	m.pacer.recordRenewal(age, maxAge)
+	m.resumeDials()
+}
+
+func (m *Mesh) resumeDials() {
+	for _, queue := range [...]*taskQueue{m.pacedDials, m.firstDials, m.repeatedDials} {
+		queue.resumeTasks()
+	}
 }
 
 // CountLinks returns the number of established connections.
@@ -206,9 +223,12 @@ func (m *Mesh) IsComplete() bool {
 
 // IsConnecting reports whether the first connection on demand to member id is
 // still being opened. Its silence is then no sign of a partition: either side
-// may have a thousand other handshakes to do.
+// may have a thousand other handshakes to do. Nor is it while a late lease holds the dial back.
 func (m *Mesh) IsConnecting(id view.MemberID) bool {
 	peer := m.peers[id]
+	if peer != nil && peer.dial != nil && !peer.dial.hasStarted.Load() && m.pacer.isSlowing() {
+		return true
+	}
 	if peer == nil || !m.isOnDemand(peer) || peer.hasConnected {
 		return false
 	}

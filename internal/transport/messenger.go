@@ -41,6 +41,9 @@ type MessengerTimeouts struct {
 	// A connection is replaced if the peer has sent nothing since a write a random time between MinAnswer
 	// and MaxAnswer ago. After a partition, TCP's retransmission backoff could otherwise outlast a lease.
 	MinAnswer, MaxAnswer time.Duration
+	// Overload extends that time while the peer's kernel has acknowledged all data. The path then works, and a
+	// handshake would add to the load that delays the answer.
+	Overload time.Duration
 	// MaxRedial bounds the backoff after failed dials, since the peer may be failing because of so many.
 	MaxRedial time.Duration
 	// Idle is the interval between two searches for unused connections and addresses.
@@ -56,8 +59,9 @@ type MessengerOptions struct {
 	// IdentifyPeer returns the nonzero ID of the process that has sent data, the first message on a connection.
 	// If it is nil, all peers that claim one address count as the same.
 	IdentifyPeer func(data []byte) uint64
-	// HandleMessage receives an encoded message, which is valid only during the call. An error closes the connection.
-	HandleMessage func(data []byte) error
+	// HandleMessages receives encoded messages of one connection, oldest first, which are valid only during the call.
+	// The first has waited for inputDelay behind other connections. An error closes the connection.
+	HandleMessages func(messages [][]byte, inputDelay time.Duration) error
 	// HandleDisconnect reports that the connection to address broke or could not be made.
 	HandleDisconnect func(address string)
 	// HandleRefusal reports instead that address refused an attempt that began dialDuration ago.
@@ -73,8 +77,7 @@ type Messenger struct {
 	ctx              context.Context
 	cancel           context.CancelFunc
 	readers, writers sync.WaitGroup
-	// turnMutex makes the connections without urgent messages take turns, with one message each.
-	// An urgent message then waits for at most one of them.
+	// turnMutex makes the connections without urgent messages take turns. An urgent message then waits for at most one turn.
 	turnMutex sync.Mutex
 
 	mutex     sync.Mutex
@@ -135,11 +138,20 @@ func (m *Messenger) enqueueMessage(box *outbox, message Message) {
 	}
 	box.queue = slices.DeleteFunc(box.queue, func(earlier Message) bool { return message.Replaces(earlier) })
 	box.queue = append(box.queue[max(0, len(box.queue)+1-maxQueuedMessageCount):], message)
-	if conn := box.conn; conn != nil && !conn.answerDeadline.IsZero() && time.Now().After(conn.answerDeadline) {
+	if conn := box.conn; conn != nil && m.isAnswerOverdue(conn) {
 		_ = conn.Close() // Its reader then ends.
 		detachConnection(conn)
 	}
 	m.scheduleOutbox(box)
+}
+
+// isAnswerOverdue requires m.mutex.
+func (m *Messenger) isAnswerOverdue(conn *messengerConn) bool {
+	if conn.answerDeadline.IsZero() {
+		return false
+	}
+	delay := time.Since(conn.answerDeadline)
+	return delay > 0 && (delay > m.options.GetTimeouts().Overload || conn.hasUnacknowledgedData())
 }
 
 // getOutbox requires m.mutex.

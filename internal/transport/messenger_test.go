@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"testing"
 	"testing/iotest"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/testwait"
 )
 
 const messengerTestTimeout = 30 * time.Second
@@ -41,11 +44,13 @@ func startMessenger(t *testing.T, options Options, answerTimeout time.Duration) 
 		GetTimeouts: func() MessengerTimeouts {
 			return MessengerTimeouts{Dial: messengerTestTimeout, MinAnswer: answerTimeout, MaxAnswer: answerTimeout, Idle: time.Hour}
 		},
-		HandleMessage: func(data []byte) error {
-			if string(data) == "malformed" {
-				return errors.New("malformed")
+		HandleMessages: func(messages [][]byte, _ time.Duration) error {
+			for _, data := range messages {
+				if string(data) == "malformed" {
+					return errors.New("malformed")
+				}
+				m.events <- string(data)
 			}
-			m.events <- string(data)
 			return nil
 		},
 		HandleDisconnect: func(string) { m.events <- "disconnect" },
@@ -211,4 +216,29 @@ func FuzzReadFrame(f *testing.F) {
 			t.Errorf("bodies %q are not the complete frames of %q", bodies, stream)
 		}
 	})
+}
+
+func TestFramesThatHaveArrivedAreReadWithoutAWait(t *testing.T) {
+	port, conns := listenForTest(t, Options{}), make(chan *Conn, 1)
+	port.Serve(map[Channel]Handler{ChannelMembership: func(_ context.Context, conn *Conn) { conns <- conn }})
+	long := strings.Repeat("long", 2000)
+	data := encodeFrames("first", "second", long, "incomplete")
+	sender := (&testMessenger{address: port.Addr().String()}).sendBytes(t, data[:len(data)-3])
+	conn := <-conns
+	defer conn.Close()
+	reader := newFrameReader(conn)
+	var bodies [][]byte
+	testwait.Until(t, "three frames have arrived", func() bool {
+		bodies = reader.appendArrivedFrames(bodies)
+		return len(bodies) >= 3
+	})
+	if actual, expected := fmt.Sprintf("%s", bodies), fmt.Sprint([]string{"first", "second", long}); actual != expected {
+		t.Fatalf("frames = %.60q, expected %.60q", actual, expected)
+	}
+	if _, err := sender.Write(data[len(data)-3:]); err != nil {
+		t.Fatal(err)
+	}
+	if body, err := reader.readFrame(); string(body) != "incomplete" || err != nil {
+		t.Fatalf("readFrame = %q, %v, expected the rest of the last frame", body, err)
+	}
 }

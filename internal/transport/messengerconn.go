@@ -2,10 +2,8 @@ package transport
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"sync"
 	"time"
@@ -13,15 +11,10 @@ import (
 )
 
 const (
-	// A frame is a little-endian 32-bit length and that many bytes.
-	frameHeaderLength = 4
-	maxFrameLength    = 64 << 20
-	maxAddressLength  = 1 << 10
-	// readBufferLength holds a renewal. It is small because a coordinator has one buffer for each member.
-	readBufferLength = 1 << 10
+	maxAddressLength = 1 << 10
+	// minBacklogDelay is the wait for a turn from which a peer may have sent a further message.
+	minBacklogDelay = 100 * time.Millisecond
 )
-
-var errInvalidFrame = errors.New("invalid frame")
 
 // messengerConn is a connection of a Messenger, whose mutex protects its fields.
 type messengerConn struct {
@@ -37,22 +30,6 @@ type messengerConn struct {
 	answerDeadline time.Time
 	// isIdle is set if the connection has carried nothing since the last search.
 	isIdle bool
-}
-
-// readFrame returns the body of the next frame, in buffer if it fits.
-func readFrame(reader io.Reader, buffer []byte, maxLength int) ([]byte, error) {
-	if _, err := io.ReadFull(reader, buffer[:frameHeaderLength]); err != nil {
-		return nil, err
-	}
-	length := int(binary.LittleEndian.Uint32(buffer))
-	if length > maxLength {
-		return nil, fmt.Errorf("%w: %d bytes exceed the limit of %d", errInvalidFrame, length, maxLength)
-	}
-	if length > len(buffer) {
-		buffer = make([]byte, length)
-	}
-	_, err := io.ReadFull(reader, buffer[:length])
-	return buffer[:length], err
 }
 
 // HandleConnection is the Handler of ChannelMembership.
@@ -106,22 +83,24 @@ func (m *Messenger) attachConnection(address string, conn *messengerConn) {
 
 // receiveMessages returns the error that ends conn.
 func (m *Messenger) receiveMessages(conn *messengerConn) error {
-	buffer := make([]byte, readBufferLength)
+	reader := newFrameReader(conn.Conn)
 	for {
-		data, err := readFrame(conn, buffer, maxFrameLength)
+		data, err := reader.readFrame()
 		if err != nil {
 			return err
 		}
-		if err := m.deliverMessage(conn, data); err != nil {
+		if err := m.deliverMessages(conn, reader, data); err != nil {
 			return fmt.Errorf("%w: %w", errInvalidFrame, err)
 		}
 	}
 }
 
-func (m *Messenger) deliverMessage(conn *messengerConn, data []byte) error {
+// deliverMessages passes first to the handler. After a long wait for its turn it adds what has arrived meanwhile, so that the
+// handler can skip outdated messages. The delay of an overloaded receiver is then one round of turns, and does not accumulate.
+func (m *Messenger) deliverMessages(conn *messengerConn, reader *frameReader, first []byte) error {
 	peerID := conn.peerID // Only this goroutine writes it.
 	if peerID == 0 && m.options.IdentifyPeer != nil {
-		peerID = m.options.IdentifyPeer(data)
+		peerID = m.options.IdentifyPeer(first)
 	}
 	m.mutex.Lock()
 	conn.answerDeadline, conn.isIdle, conn.peerID = time.Time{}, false, peerID
@@ -129,11 +108,18 @@ func (m *Messenger) deliverMessage(conn *messengerConn, data []byte) error {
 	m.scheduleOutbox(conn.outbox)
 	isUrgent := conn.outbox.isUrgent
 	m.mutex.Unlock()
-	if !isUrgent {
-		m.turnMutex.Lock()
-		defer m.turnMutex.Unlock()
+	messages := [][]byte{first}
+	if isUrgent {
+		return m.options.HandleMessages(messages, 0)
 	}
-	return m.options.HandleMessage(data)
+	arrivalTime := time.Now()
+	m.turnMutex.Lock()
+	defer m.turnMutex.Unlock()
+	inputDelay := time.Since(arrivalTime)
+	if inputDelay >= minBacklogDelay {
+		messages = reader.appendArrivedFrames(messages)
+	}
+	return m.options.HandleMessages(messages, inputDelay)
 }
 
 func (m *Messenger) dropConnection(conn *messengerConn) {

@@ -41,10 +41,14 @@ type taskQueue struct {
 	// exempt, or no task would finish on a network that is slower than evictionAge.
 	maxRunningCount int
 	evictionAge     time.Duration
+	// pacer, if set, can delay the start of each task.
+	pacer *dialPacer
 
 	mutex                                  sync.Mutex
 	waiting                                []task
 	activeCount, runningCount, exemptCount int
+	// pacerTimer is set while the next task waits for the pacer.
+	pacerTimer *time.Timer
 }
 
 type task struct {
@@ -53,8 +57,8 @@ type task struct {
 }
 
 // newDialQueue returns a queue without eviction: there is at most one dial for each peer.
-func newDialQueue(compute *computeLock, stallAge time.Duration) *taskQueue {
-	return &taskQueue{compute: compute, stallAge: stallAge, maxRunningCount: math.MaxInt}
+func newDialQueue(compute *computeLock, pacer *dialPacer, stallAge time.Duration) *taskQueue {
+	return &taskQueue{compute: compute, pacer: pacer, stallAge: stallAge, maxRunningCount: math.MaxInt}
 }
 
 func newHandshakeQueue(compute *computeLock, evictionAge time.Duration) *taskQueue {
@@ -92,7 +96,7 @@ func (q *taskQueue) setMaxRunningCount(count int) {
 
 // takeTask requires q.mutex. It returns false if no task can start.
 func (q *taskQueue) takeTask() (task, bool) {
-	if len(q.waiting) == 0 || q.activeCount == maxActiveCount || q.runningCount >= q.maxRunningCount {
+	if len(q.waiting) == 0 || q.activeCount == maxActiveCount || q.runningCount >= q.maxRunningCount || q.waitsForPacer() {
 		return task{}, false
 	}
 	index, last := rand.N(len(q.waiting)), len(q.waiting)-1
@@ -105,6 +109,31 @@ func (q *taskQueue) takeTask() (task, bool) {
 	q.activeCount++
 	q.runningCount++
 	return taken, true
+}
+
+// waitsForPacer requires q.mutex. It takes a start from the pacer, or schedules the next attempt.
+func (q *taskQueue) waitsForPacer() bool {
+	if q.pacer == nil {
+		return false
+	}
+	delay := q.pacer.takeStart()
+	if delay > 0 && q.pacerTimer == nil {
+		q.pacerTimer = time.AfterFunc(delay, q.resumeTasks)
+	}
+	return delay > 0
+}
+
+// resumeTasks starts as many tasks as the pacer now allows.
+func (q *taskQueue) resumeTasks() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.pacerTimer != nil {
+		q.pacerTimer.Stop()
+		q.pacerTimer = nil
+	}
+	for range maxActiveCount {
+		q.startWorker()
+	}
 }
 
 // startWorker requires q.mutex. A worker runs tasks in turn, which saves growing a stack for each.

@@ -6,6 +6,8 @@ import (
 	"net"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 )
 
@@ -21,12 +23,30 @@ type stream struct {
 	net.Conn
 	phase   io.ReadWriter
 	records recordCounter
+	// pollSocket is set while Read must fail with EAGAIN instead of waiting for that socket.
+	pollSocket *net.TCPConn
 }
 
 func (s *stream) Read(buffer []byte) (int, error) {
+	if s.pollSocket != nil && readQueueLength(s.pollSocket, unix.SIOCINQ) <= 0 {
+		return 0, syscall.EAGAIN
+	}
 	length, err := s.phase.Read(buffer)
 	s.records.countRecords(buffer[:length])
 	return length, err
+}
+
+// readQueueLength returns the bytes in the queue of socket that the ioctl request selects, or -1 on an error.
+func readQueueLength(socket *net.TCPConn, request uint) int {
+	length := -1
+	if rawConn, err := socket.SyscallConn(); err == nil {
+		_ = rawConn.Control(func(descriptor uintptr) { // It fails for a closed socket.
+			if result, err := unix.IoctlGetUint32(int(descriptor), request); err == nil {
+				length = int(result)
+			}
+		})
+	}
+	return length
 }
 
 func (s *stream) Write(data []byte) (int, error) { return s.phase.Write(data) }

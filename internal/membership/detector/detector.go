@@ -24,6 +24,8 @@ type Renewal struct {
 	HasLease bool
 	// IsStalled is set if the member's event loop is behind, which its peers take for a broken link.
 	IsStalled bool
+	// IsStarved is set if the member's daemon has repeatedly waited for a processor.
+	IsStarved bool
 	HeldLocks int64
 	// PauseDuration is the sum of the daemon's pauses of up to half its failure timeout. They are no outages.
 	PauseDuration time.Duration
@@ -50,6 +52,8 @@ type Death struct {
 type Request struct {
 	Node    uint32   `json:"-"`
 	Targets []Target `json:"targets,omitempty"`
+	// LinkEnd is the other end of the node's suspected link, or zero. Only that target needs the costly evidence of a firewall.
+	LinkEnd view.MemberID `json:"link_end,omitempty"`
 	// Snapshot is empty unless Node is a voter.
 	Snapshot Snapshot `json:"snapshot,omitzero"`
 }
@@ -144,6 +148,7 @@ type Detector struct {
 	// excessTime is the last reading of clock at which the suspects exceeded the memory reserve.
 	excessTime time.Duration
 	overload   overloadState
+	backlog    inputBacklog
 	// healthyTime is the last reading of clock at which the coordinator was neither slow nor lossy.
 	healthyTime time.Duration
 	// No Request is repeated before requestTime, and no handover before handoverTime.
@@ -196,9 +201,9 @@ func (d *Detector) RecordRenewal(now time.Duration, id view.MemberID, renewal Re
 	}
 	pauseDuration := max(0, renewal.PauseDuration-m.renewal.PauseDuration)
 	m.downtime, m.renewal = max(0, m.downtime-pauseDuration), renewal
-	d.noteRenewalOfSuspect(m, quorumTime)
+	d.noteLateRenewal(m, quorumTime)
 	d.finishOutage(m, pauseDuration >= newTiming(m.FailureTimeout).round)
-	if !renewal.HasLease {
+	if !renewal.HasLease && !d.isCoordinatorLate(now) {
 		return
 	}
 	if m.isLateWithOthers && m.IsWorker {
@@ -274,9 +279,10 @@ func (d *Detector) Evaluate(now time.Duration, voters []Voter, isRecovering bool
 	d.voters, d.isRecovering, d.quorumTime = voters, isRecovering, d.quorumTime+elapsed
 	maps.DeleteFunc(d.reports, func(_ uint32, r report) bool { return now-r.receiptTime > d.timing.suspicion })
 
+	d.backlog.expire(now)
 	suspects, observers := d.updateSuspects(elapsed), d.ListObservers()
 	workerSuspects := d.updateWorkerSuspects()
-	d.updateOverload(len(suspects) + len(workerSuspects))
+	d.updateOverload()
 	d.updateLinks(elapsed)
 	links := d.selectLinks()
 	d.updateCongestion(links)
@@ -316,7 +322,7 @@ func (d *Detector) isVoter(node uint32) bool {
 // listRequests has the observers probe the suspects, and the ends of links each other and further peers.
 // It returns nothing in a healthy cluster.
 func (d *Detector) listRequests(suspects []*memberState, observers []uint32, links []*linkState) []Request {
-	targets := map[uint32][]*memberState{}
+	targets, linkEnds := map[uint32][]*memberState{}, map[uint32]view.MemberID{}
 	for node := range d.probingNodes {
 		targets[node] = nil
 	}
@@ -331,12 +337,13 @@ func (d *Detector) listRequests(suspects []*memberState, observers []uint32, lin
 			}
 			targets[first.Node] = slices.Concat(targets[first.Node], []*memberState{second}, peers)
 			targets[second.Node] = slices.Concat(targets[second.Node], []*memberState{first}, peers)
+			linkEnds[first.Node], linkEnds[second.Node] = second.ID, first.ID
 		}
 	}
 	var requests []Request
 	snapshot := d.newSnapshot()
 	for _, node := range slices.Sorted(maps.Keys(targets)) {
-		request := Request{Node: node, Targets: d.listTargets(targets[node])}
+		request := Request{Node: node, Targets: d.listTargets(targets[node]), LinkEnd: linkEnds[node]}
 		if d.isVoter(node) {
 			request.Snapshot = snapshot
 		}

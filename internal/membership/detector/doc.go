@@ -5,13 +5,16 @@
 //
 //  1. Time counts only while the coordinator has a quorum. The voters keep a Snapshot of all counts, so that neither
 //     a stall nor an election restarts one. Each voter sends its Snapshot to a new coordinator.
+//     While messages wait for the coordinator itself, a suspicion starts later by that delay. From T/6 of it,
+//     a renewal without a lease counts as one with a lease.
 //  2. A member is a suspect once it has shown no lease for T/4, or its address refuses a connection. The other voters
 //     then probe it. It is dead if a majority of them is refused, or if a majority has had no answer for T/2 and it
 //     has shown no lease for T. While others wait for it, shorter outages in quick succession add up to that T.
 //     The member's own pauses of up to T/2 do not. A refusal too needs that T if the member can have a successor.
 //  3. A coordinator hands over if other voters reach a suspect that it does not, if its quorum checks are repeatedly
-//     late, if it loses probes of several members, or if it is an end of a broken link.
-//     Above 256 members, the first needs 3/4 T without an answer to its own probes, and the next two must last for 8 T.
+//     late, if it loses probes of several members, if messages wait T/2 for it, or if it is an end of a broken link.
+//     Above 256 members, the first needs 3/4 T without an answer to its own probes, and the next three must last for 8 T.
+//     Above 64, starved voters have the same effect on the first, and the next three do not count.
 //     A suspect that then has no lease for another T is dead.
 //  4. With more suspects than the memory reserve covers, a refusal is not enough, one voter that reaches a suspect
 //     overrules the majority, and a coordinator without a second observer waits. Members that are late in large
@@ -21,7 +24,8 @@
 //     report lasts for 5/4 T (13/4 T under congestion). The end with more failures is dead. A local cause
 //     of its failed dials counts as one. In a tie, half-open connections show the end with a firewall rule.
 //  6. An outage is evidence only for rule 2. If members were silent in large numbers, rules 3 and 5 see no probe from
-//     or to them from before their return, and count none of that time. Nor is one run of missed probes packet loss,
+//     or to them from before their return, and count none of that time. A link also loses the 7/12 T before it,
+//     which cover the start of that outage and a reconnection after the last. Nor is one run of missed probes packet loss,
 //     unless lock traffic is overdue.
 //  7. Once a verdict has spared several members, an end that fails to reach them loses against one that reaches them.
 //     So a partition between two groups removes only one of them.
@@ -37,7 +41,7 @@
 //   - The worker of a broken link is dead, unless the server fails more other servers than the worker does,
 //     or a larger share of its peers.
 //
-// Above 256 members, an overload suspends handovers, the verdicts on links and those on the suspects of a mass failure,
-// for up to 20 T. It starts when 5% of the members are suspects and 8 suspects have renewed within T, or the term is
-// younger than T/2. It lasts while 2 suspects renew in each T.
+// Above 256 members, or 64 with starved voters, an overload suspends handovers, the verdicts on links and those on the suspects of a mass failure,
+// for up to 20 T. It starts when 5% of the members are late and 8 late ones have renewed within T, or the term is
+// younger than T/2. It lasts while 2 late ones renew in each T.
 package detector

@@ -36,7 +36,7 @@ func (d *Detector) updateMiss(m *memberState, results tally, exceedsReserve bool
 	}
 	m.isMissed = results.reachedCount > 0 && !d.isReturning(m) &&
 		(isSilent && (isReachedByHalf || exceedsReserve) || d.IsOverdue(m.ID))
-	if d.isHandoverCostly() && d.getAge(m) < d.timing.maxSuspicion { // An overload is slow, and a broken path is silent.
+	if (d.isHandoverCostly() || d.areVotersStarved()) && d.getAge(m) < d.timing.maxSuspicion { // An overload is slow, and a broken path is silent.
 		m.isMissed = m.isMissed && own != nil && own.countSilentRounds() >= brokenRoundCount && results.steadyCount > 0
 	}
 }
@@ -76,8 +76,11 @@ func (d *Detector) findDegradation() (reason string) {
 	case len(d.clock.lateTimes) > maxLateCheckCount && len(d.listCandidates()) > len(d.voters)/2:
 		// The quorum has a voter to spare, so no single other voter explains the delays.
 		reason = "its quorum checks are repeatedly late"
-	default:
-		d.healthyTime = d.quorumTime
+	case d.backlog.delay >= d.timing.timeout/2:
+		reason = "it cannot keep up with the renewals"
+	}
+	if reason == "" || d.areVotersStarved() {
+		d.healthyTime, reason = d.quorumTime, ""
 	}
 	if d.isHandoverCostly() && d.quorumTime-d.healthyTime < 2*d.timing.maxSuspicion {
 		return ""

@@ -34,7 +34,7 @@ func (m *memberState) getMaxAge() time.Duration {
 }
 
 func (d *Detector) isSuspect(m *memberState) bool {
-	return m.isRefused || d.getAge(m) >= newTiming(m.FailureTimeout).suspicion
+	return m.isRefused || d.getAge(m) >= newTiming(m.FailureTimeout).suspicion+d.backlog.delay
 }
 
 // IsSuspect reports whether the member with the given id was a suspect at the last call of Evaluate.

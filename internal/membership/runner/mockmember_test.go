@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
@@ -105,7 +106,13 @@ func (f *benchmarkFarm) startMember(node uint32) *mockMember {
 		m.role = view.RoleWorker
 	}
 	m.messenger = transport.NewMessenger(transport.MessengerOptions{
-		Transport: m.port, Address: m.self.Address, HandleMessage: m.handleMessage,
+		Transport: m.port, Address: m.self.Address,
+		HandleMessages: func(messages [][]byte, _ time.Duration) (err error) {
+			for _, data := range messages {
+				err = errors.Join(err, m.handleMessage(data))
+			}
+			return err
+		},
 		HandleDisconnect: func(string) {}, HandleRefusal: func(string, time.Duration) {},
 		GetTimeouts: func() transport.MessengerTimeouts {
 			return transport.MessengerTimeouts{Dial: 12 * time.Second, MinAnswer: 6 * time.Second, MaxAnswer: 18 * time.Second, Idle: 18 * time.Second}

@@ -24,13 +24,6 @@ func (r *Runner) GetMaxFailureTimeout() time.Duration {
 	return r.machine.GetMaxFailureTimeout()
 }
 
-// GetLeaseDuration returns the time from the sending of a renewal to the end of its lease.
-func (r *Runner) GetLeaseDuration() time.Duration {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.machine.GetLeaseDuration()
-}
-
 // RepairStorage calls store.File.Repair, if the state is in a file.
 func (r *Runner) RepairStorage() error {
 	if file, isFile := r.config.Storage.(*store.File); isFile {

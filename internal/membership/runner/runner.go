@@ -157,19 +157,24 @@ func (r *Runner) newMessenger() *transport.Messenger {
 			}
 			return 0
 		},
-		HandleMessage: func(data []byte) error {
-			message, err := membership.DecodeMessage(data)
-			if err == nil {
-				r.step(func(m *membership.Machine) { m.Receive(message) })
-			}
-			return err
-		},
+		HandleMessages:   r.handleMessages,
 		HandleDisconnect: func(address string) { r.step(func(m *membership.Machine) { m.HandleDisconnect(address) }) },
 		HandleRefusal: func(address string, dialDuration time.Duration) {
 			dialTime := r.config.Now() - dialDuration
 			r.step(func(m *membership.Machine) { m.HandleRefusal(address, dialTime) })
 		},
 	})
+}
+
+func (r *Runner) handleMessages(encoded [][]byte, inputDelay time.Duration) (err error) {
+	messages := make([]*membership.Message, len(encoded))
+	for index, data := range encoded {
+		if messages[index], err = membership.DecodeMessage(data); err != nil {
+			return err
+		}
+	}
+	r.step(func(m *membership.Machine) { m.ReceiveBacklog(messages, inputDelay) })
+	return nil
 }
 
 // getTimeouts returns longer timeouts in a large cluster, where an abandoned
@@ -182,7 +187,7 @@ func (r *Runner) getTimeouts() transport.MessengerTimeouts {
 		Idle: idleTimeoutFactor * r.config.FailureTimeout,
 	}
 	if scaled > 0 {
-		timeouts.Dial, timeouts.MaxRedial = 4*timeout, timeout+scaled
+		timeouts.Dial, timeouts.MaxRedial, timeouts.Overload = 4*timeout, timeout+scaled, 4*timeout
 	}
 	return timeouts
 }

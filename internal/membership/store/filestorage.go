@@ -269,8 +269,8 @@ func (s *File) isIntact() bool {
 	if s.stamp == nil {
 		return false
 	}
-	actual, err := newStamp(s.path, s.stamp.File.StateChecksum)
-	return err == nil && actual.File == s.stamp.File
+	actual, err := identifyFile(s.path, s.stamp.File.StateChecksum)
+	return err == nil && actual == s.stamp.File
 }
 
 // abandonDatabase does not wait for the close, since a panic can leave bbolt's mutexes locked.

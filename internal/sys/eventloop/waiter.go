@@ -120,6 +120,6 @@ func (w *waiter) yieldProcessor() {
 	start := boottime.Now()
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // cannot fail
 	if elapsed := boottime.Now() - start; elapsed > slowYieldTime {
-		w.nextYieldTime = start + 10*min(elapsed, yieldInterval)
+		w.nextYieldTime = start + elapsed + 10*min(elapsed, yieldInterval)
 	}
 }
