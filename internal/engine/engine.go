@@ -99,6 +99,8 @@ func (e *Engine) createRoles(output Output) error {
 	e.deadlocks = deadlock.New(e.node, e.requester, e.master)
 	e.queries = query.New(e.node, e.requester, e.master, e.directory)
 	peer.Handle(&e.node.Router, e.node.Network.HandleFlush)
+	peer.Handle(&e.node.Router, e.node.Network.HandleLoanRequest)
+	peer.Handle(&e.node.Router, e.node.Network.HandleLoan)
 	e.node.Network.Dispatch, e.node.NeedsBackpressure = e.dispatch, e.rebalancer.NeedsBackpressure
 	return nil
 }

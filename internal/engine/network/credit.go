@@ -69,6 +69,8 @@ type charge struct {
 
 type credit struct {
 	limits, used [classCount]int32
+	// shareLimit is the limit of a class without a loan.
+	shareLimit int32
 	// The stream is divided into charges, of which the last is open.
 	charges container.Queue[charge]
 	open    charge
@@ -77,13 +79,17 @@ type credit struct {
 }
 
 // setLimit gives the replays of a successor a whole part, since they need all of a long link and its node sends no other request.
-func (c *credit) setLimit(linkBytes int64, isReplaying bool) {
-	part := int32(min(max(linkBytes/creditsPerLink, minCreditBytes), maxCreditBytes))
-	c.limits = [classCount]int32{
-		Request: part, Urgent: part, Notice: part, Bulk: min(part, maxBulkCreditBytes), Reply: 4 * part,
+func (m *member) setLimit(shareBytes int64, isReplaying bool) {
+	computePart := func(linkBytes, maxBytes int64) int32 {
+		return int32(min(max(linkBytes/creditsPerLink, minCreditBytes), maxBytes))
+	}
+	ownBytes, replyBytes := m.getLoanedBytes()
+	part := computePart(shareBytes+ownBytes, maxCreditBytes)
+	m.shareLimit, m.limits = computePart(shareBytes, maxCreditBytes), [classCount]int32{
+		Request: part, Urgent: part, Notice: part, Bulk: min(part, maxBulkCreditBytes), Reply: 4 * computePart(shareBytes+replyBytes, maxCreditBytes),
 	}
 	if isReplaying {
-		c.limits[Request] = int32(min(max(linkBytes/creditsPerLink, minCreditBytes), maxReplayCreditBytes))
+		m.limits[Request] = computePart(shareBytes+ownBytes, maxReplayCreditBytes)
 	}
 }
 
@@ -126,7 +132,9 @@ func (m *member) finishCharge(class Class) {
 		m.charges.Push(m.open)
 		m.open = charge{startOffset: m.open.endOffset}
 	}
-	m.requestCredit(class)
+	if m.requestCredit(class); m.used[class] >= m.shareLimit && class != Reply {
+		m.noteExhaustedShare()
+	}
 }
 
 // returnCredit releases the credit of the messages that the peer has acknowledged.

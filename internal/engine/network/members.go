@@ -33,6 +33,7 @@ func (n *Network) SetView(next *view.View) (servers, workers Changes) {
 	if n.WorkerVersion = max(n.WorkerVersion, next.Workers.Version()); next.Workers.Find(n.self) == nil {
 		n.workerCapacity = placement.ComputeWorkerCapacity(next.Workers.Len(), n.workerCapacity)
 	}
+	n.divideLinkMemory()
 	if next.Epoch != previous.Epoch {
 		n.Demoted = nil
 		for index := range previous.Members {
@@ -116,6 +117,7 @@ func (n *Network) findOrAddMember(id view.MemberID) *member {
 func (n *Network) removeMember(removed *member) {
 	removed.link.Close()
 	removed.charges.Clear()
+	n.reservedPoolBytes -= removed.borrowedBytes + removed.lentBytes
 	lastIndex := len(n.members) - 1
 	last := n.members[lastIndex]
 	n.members[removed.index], last.index = last, removed.index
@@ -135,13 +137,20 @@ func compareMembers(first, second *member) int { return int(first.id) - int(seco
 
 func (m *member) updateCredit() {
 	n := m.network
-	serverCount := len(n.view.Members)
-	if n.view.Workers.Find(n.self) == nil {
-		m.setLimit(placement.ComputeLinkBytes(min(n.ownCapBytes, m.capBytes), serverCount+n.workerCapacity), n.isReplaying)
-		return
+	memberCount := len(n.view.Members) + n.workerCapacity
+	if n.view.Workers.Find(n.self) != nil {
+		memberCount = len(n.view.Members) + m.peerWorkerCapacity
 	}
-	m.setLimit(min(placement.ComputeLinkBytes(n.ownCapBytes, serverCount),
-		placement.ComputeLinkBytes(m.capBytes, serverCount+m.peerWorkerCapacity)), n.isReplaying)
+	peerShareBytes := placement.DivideLinkMemory(m.capBytes, memberCount, memberCount).ShareBytes
+	m.setLimit(min(n.linkMemory.ShareBytes, peerShareBytes), n.isReplaying)
+}
+
+func (n *Network) divideLinkMemory() {
+	linkCount := len(n.view.Members)
+	if n.view.Workers.Find(n.self) == nil {
+		linkCount += n.workerCapacity
+	}
+	n.linkMemory = placement.DivideLinkMemory(n.ownCapBytes, linkCount, len(n.view.Members)+n.workerCapacity)
 }
 
 // GetWorkerCapacity returns a bound on the number of workers. On a worker it is the last that a server has reported.
@@ -151,6 +160,7 @@ func (n *Network) GetWorkerCapacity() int { return n.workerCapacity }
 func (n *Network) SetPeerWorkerCapacity(id view.MemberID, capacity int) {
 	if server := n.findPeer(id); server != nil {
 		n.workerCapacity, server.peerWorkerCapacity, server.peerWorkerCapacityAt = capacity, capacity, *n.now
+		n.divideLinkMemory()
 		server.updateCredit()
 	}
 }

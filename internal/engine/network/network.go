@@ -1,5 +1,5 @@
 // Package network carries one node's messages to the members of its view, itself included. It does no I/O.
-// Each link has a fixed credit for each class of traffic (credit.go), so its buffers have a fixed bound.
+// Each link has a credit for each class of traffic (credit.go) and can borrow more (pool.go), so the buffers have a fixed bound.
 package network
 
 import (
@@ -9,6 +9,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/link"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
@@ -37,6 +38,7 @@ type member struct {
 	peerWorkerCapacity   int
 	peerWorkerCapacityAt time.Duration
 	credit
+	loans
 	window
 	suspicion
 
@@ -85,6 +87,9 @@ type Network struct {
 	view           *view.View
 	ownCapBytes    int64
 	workerCapacity int
+	linkMemory     placement.LinkMemory
+	// reservedPoolBytes is the sum of all members' loans.
+	reservedPoolBytes int64
 
 	encoder peer.Coder
 	// dropped takes the messages for dead and replaced members.
@@ -144,6 +149,7 @@ func (n *Network) CheckLinks(failureTimeout time.Duration) {
 			continue
 		}
 		checked.expireWorkerCapacity()
+		checked.checkLoans()
 		isSilent := *n.now-checked.flushedAt >= min(failureTimeout/4, maxLazyDelay)
 		if isSilent && (checked.hasLazyOutput || checked.link.CountUnadvertised() > 0) {
 			checked.sendAcknowledgement()

@@ -12,7 +12,7 @@ import (
 
 var testMembers = []view.Member{{ID: 1, CapBytes: 4 << 20}, {ID: 2, CapBytes: 4 << 20}, {ID: 3, CapBytes: 4 << 20}}
 
-// testNode records the hashes of the Forget messages that it receives. Its clock never advances.
+// testNode records the hashes of the Forget messages that it receives.
 type testNode struct {
 	*Network
 	t      *testing.T
@@ -25,6 +25,11 @@ func (*testNode) GetLoad() peer.Load             { return peer.Load{} }
 
 func newTestNode(t *testing.T, id view.MemberID) *testNode {
 	t.Helper()
+	return newTestNodeInView(t, id, &view.View{Epoch: 1, Members: testMembers})
+}
+
+func newTestNodeInView(t *testing.T, id view.MemberID, first *view.View) *testNode {
+	t.Helper()
 	cells, err := arena.New(1000, 1000)
 	if err != nil {
 		t.Fatal(err)
@@ -33,8 +38,11 @@ func newTestNode(t *testing.T, id view.MemberID) *testNode {
 	cells.SetWorkBudget(1 << 20)
 	n, router := &testNode{t: t}, new(peer.Router)
 	n.Network = New(id, new(time.Duration), cells, n)
-	n.SetView(&view.View{Epoch: 1, Members: testMembers})
+	n.SetView(first)
 	peer.Handle(router, n.HandleFlush)
+	peer.Handle(router, n.HandleLoanRequest)
+	peer.Handle(router, n.HandleLoan)
+	peer.Handle(router, func(view.MemberID, peer.Load) {})
 	peer.Handle(router, func(_ view.MemberID, message peer.Forget) { n.hashes = append(n.hashes, message.Hash) })
 	n.Dispatch = router.RouteAll
 	return n

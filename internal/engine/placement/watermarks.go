@@ -37,7 +37,7 @@ func ComputeWatermarks(capBytes int64, members []view.Member) Watermarks {
 // ComputeServerWatermarks is ComputeWatermarks for a server that also has links to workerCount workers, in a view with lostCapBytes.
 func ComputeServerWatermarks(capBytes int64, members []view.Member, workerCount int, lostCapBytes int64) Watermarks {
 	reserve := computeReserve(members, lostCapBytes)
-	records := max(min(ComputeRecordLimit(capBytes), capBytes-computeLinkReserve(len(members)+workerCount)), capBytes/2)
+	records := computeRecordBytes(capBytes, len(members)+workerCount)
 	marks := Watermarks{Group: scale(reserve.smallestCapBytes, 0.045), Rebuild: scale(records, 0.98), Records: records, FailureCount: reserve.failureCount}
 	marks.setAdmission(min(scale(capBytes, maxAdmissionFraction*max(reserve.rackSurvivorFraction, minAdmissionFraction)),
 		scale(records, max(reserve.survivorFraction-reserveMargin, minAdmissionFraction))))
@@ -47,18 +47,6 @@ func ComputeServerWatermarks(capBytes int64, members []view.Member, workerCount 
 func (w *Watermarks) setAdmission(bytes int64) {
 	w.Shed, w.Requester, w.Admission = scale(bytes, 0.88), scale(bytes, 0.97), bytes
 }
-
-// ComputeLinkBytes returns the memory above the record limit that a node with capBytes has for each link.
-func ComputeLinkBytes(capBytes int64, memberCount int) int64 {
-	return max(capBytes-ComputeRecordLimit(capBytes), computeLinkReserve(memberCount)) / int64(memberCount+2)
-}
-
-// computeLinkReserve returns the least memory that is set aside for links. It matters only under small caps.
-func computeLinkReserve(memberCount int) int64 { return 24 << 10 * int64(memberCount+2) }
-
-// ComputeMinCap returns the least cap that holds the link reserve for memberCount members, and as much in records.
-// A server has links to all members, and a worker only to the servers.
-func ComputeMinCap(memberCount int) int64 { return 2 * computeLinkReserve(memberCount) }
 
 const (
 	// minAdmissionFraction keeps a cluster usable when one cap dwarfs the others.

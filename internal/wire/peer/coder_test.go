@@ -35,6 +35,7 @@ var messageCases = []interface {
 	messageCase[Describe]{}, messageCase[Description]{}, messageCase[ProbeWaiter]{}, messageCase[ProbeHolder]{},
 	messageCase[Inquiry]{}, messageCase[Superseded]{}, messageCase[Claim]{}, messageCase[Claimed]{}, messageCase[Certificate]{}, messageCase[Handover]{},
 	messageCase[Replay]{}, messageCase[Adopted]{}, messageCase[Load]{}, messageCase[RebalanceRequest]{}, messageCase[Flush]{},
+	messageCase[LoanRequest]{}, messageCase[Loan]{},
 }
 
 // addRoundTrip makes router store the encoding of each M that it decodes.

@@ -85,6 +85,8 @@ const (
 	TypeLoad
 	TypeRebalanceRequest
 	TypeFlush
+	TypeLoanRequest
+	TypeLoan
 
 	TypeSavedSeal
 	TypeValueBackup
