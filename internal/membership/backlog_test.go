@@ -21,8 +21,9 @@ type waitingSender struct {
 	messages    []*Message
 }
 
-// slowCoordinator gives the coordinator one turn in each turnDuration, for duration.
-func (s *simulator) slowCoordinator(turnDuration, duration time.Duration) {
+// slowCoordinator gives the coordinator one turn in each turnDuration, for a minute.
+func (s *simulator) slowCoordinator(turnDuration time.Duration) {
+	const duration = time.Minute
 	q := &turnQueue{simulator: s, coordinator: s.findCoordinator().process}
 	s.holdMessage = q.addMessage
 	s.repeatAction(turnDuration, duration, q.runTurn)
@@ -78,7 +79,7 @@ func TestCoordinatorWithABacklogKeepsAllLeasesAndFindsTheDead(t *testing.T) {
 	t.Parallel()
 	s := startBacklogSimulator(t)
 	before, version, dead := s.findCoordinator().process.machine.coordinator, s.checks.latest.Version, s.getLastHost()
-	s.slowCoordinator(25*time.Millisecond, time.Minute)
+	s.slowCoordinator(25 * time.Millisecond)
 	s.requireLeasesFor(30 * time.Second)
 	if s.findCoordinator().process.machine.coordinator != before || s.checks.latest.Version != version {
 		s.failf("the backlog has caused a handover or %d changes", s.checks.latest.Version-version)
@@ -94,7 +95,7 @@ func TestStarvedVotersCauseNoHandoverAndNoFence(t *testing.T) {
 	s := startBacklogSimulator(t)
 	before := s.findCoordinator().process.machine.coordinator
 	s.starveVoters(65 * time.Second)
-	s.slowCoordinator(100*time.Millisecond, time.Minute)
+	s.slowCoordinator(100 * time.Millisecond)
 	s.runFor(65 * time.Second)
 	s.waitUntilHealthy(5 * time.Second)
 	if s.requireLostNodes(); s.findCoordinator().process.machine.coordinator != before {
@@ -106,7 +107,7 @@ func TestCoordinatorThatAloneCannotKeepUpHandsOver(t *testing.T) {
 	t.Parallel()
 	s := startBacklogSimulator(t)
 	before := s.findCoordinator()
-	s.slowCoordinator(100*time.Millisecond, time.Minute)
+	s.slowCoordinator(100 * time.Millisecond)
 	s.waitUntil(2*DefaultFailureTimeout, "another coordinator", func() bool { return s.findCoordinator() != before })
 	s.runFor(2 * DefaultFailureTimeout)
 	s.waitUntilHealthy(DefaultFailureTimeout)

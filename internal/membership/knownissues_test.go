@@ -137,13 +137,13 @@ var knownIssues = map[string]struct {
 	}},
 	"backlog beyond a lease": {simOptions{nodeCount: 100, workerCount: 80, voterCount: 3}, "is suspended", func(s *simulator) {
 		s.starveVoters(time.Minute)
-		s.slowCoordinator(100*time.Millisecond, time.Minute)
+		s.slowCoordinator(100 * time.Millisecond)
 		s.requireLeasesFor(30 * time.Second)
 	}},
 	"rack fails while many members are late": {simOptions{nodeCount: 100, workerCount: 80, voterCount: 3}, "the release of the locks", func(s *simulator) {
 		dead := s.getLastHost().process
 		s.starveVoters(time.Minute)
-		s.slowCoordinator(100*time.Millisecond, time.Minute)
+		s.slowCoordinator(100 * time.Millisecond)
 		s.runFor(2 * DefaultFailureTimeout)
 		s.powerOffHosts(s.hosts[90:])
 		s.requireReleaseInTime(dead)
