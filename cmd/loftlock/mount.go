@@ -76,6 +76,10 @@ locks stay valid. On SIGHUP it exits, and a background process serves until then
 	set.Var(&options.MemoryLimit, "memory-limit", "`SIZE` of this process's memory, at which it evicts idle files and directories")
 	set.BoolVar(&options.AssumeCoherent, "assume-coherent", false,
 		"declare that SOURCE shows each node's changes to all others at once, with the same inode numbers")
+	// Cold reads get several times faster, and a crash of the mount loses no store to a mapping. It is off because a mount that
+	// cannot use it, on an older kernel or by a user, must then be refused. Turn it on if all nodes can (journal/mount-passthrough.md).
+	set.BoolVar(&options.Passthrough, "passthrough", false,
+		"serve reads and mappings from the cache of SOURCE; the same on every node; needs root, Linux 6.9 and agent fencing")
 	// It ends two holders of one directory and leases that no other node breaks. It attaches programs to the machine's kernel, so
 	// it is the default only for a mount that is a system service (journal/mount-local-locks.md).
 	set.BoolVar(&options.RefuseLocalLocks, "refuse-local-locks", false,

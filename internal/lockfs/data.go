@@ -25,7 +25,7 @@ func (fs *fileSystem) openData(from caller, opened *handle, flags uint32) (openF
 	}
 	lastCopy := target.cache.lastCopy
 	fs.mutex.Unlock()
-	if err == nil && lastCopy != nil && opened.accessMode == unix.O_RDWR {
+	if err == nil && lastCopy != nil && fs.mayDirtyPages(opened) {
 		err = fs.waitForCopy(from, target, lastCopy)
 	}
 	if err != nil {
@@ -49,9 +49,14 @@ func (fs *fileSystem) openData(from caller, opened *handle, flags uint32) (openF
 	return openFlags, nil
 }
 
+// mayDirtyPages reports whether opened permits a writable shared mapping of FUSE's page cache.
+func (fs *fileSystem) mayDirtyPages(opened *handle) bool {
+	return opened.accessMode == unix.O_RDWR && !fs.usesPassthrough()
+}
+
 // registerData is undone by closeData. It needs the mutex.
 func (fs *fileSystem) registerData(opened *handle) error {
-	if opened.accessMode == unix.O_RDWR {
+	if fs.mayDirtyPages(opened) {
 		opened.node.cache.readWriteCount++
 		fs.markMappable(opened.node)
 	}
@@ -60,7 +65,7 @@ func (fs *fileSystem) registerData(opened *handle) error {
 
 // closeData follows the removal of opened from the counts of its node. It needs the mutex.
 func (fs *fileSystem) closeData(opened *handle) {
-	if opened.accessMode == unix.O_RDWR {
+	if fs.mayDirtyPages(opened) {
 		opened.node.cache.readWriteCount--
 	}
 	if opened.node.cache.readWriteCount == 0 && fs.mappableNodes[opened.node.inode] == opened.node {
@@ -85,6 +90,8 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	read := fs.readPages
 	if isDirect := in.ReadFlags&fuse.READ_LOCKOWNER != 0; isDirect {
 		read = fs.readIntoBuffer
+	} else if fs.usesPassthrough() {
+		return nil, fuse.Status(errUncachedFile)
 	}
 	length, err := read(newCaller(cancel, &in.InHeader), fs.getHandle(in.Fh), buffer[:in.Size], int64(in.Offset))
 	return fuse.ReadResultData(buffer[:max(length, 0)]), toStatus(err)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/backing"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
@@ -60,6 +61,8 @@ type fileSystem struct {
 	attached    attachment
 	initRequest fusedev.Request
 	armWatchdog armFunction
+	// backingFiles is nil without passthrough.
+	backingFiles *backing.Table
 	// exitPipe ends when this process is killed.
 	exitPipe *os.File
 	// guardRecord is nil if the page guard has not started.

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/backing"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
@@ -38,6 +39,9 @@ type handle struct {
 	hasReadPages    atomic.Bool
 	// refusedThreadID has had its last read of pages refused by checkPageRead.
 	refusedThreadID atomic.Uint32
+	// backingID is zero without passthrough. changeTime is that of updateChangeTime, in nanoseconds.
+	backingID  backing.ID
+	changeTime atomic.Int64
 }
 
 func (h *handle) isWritable() bool { return h.accessMode != unix.O_RDONLY }
@@ -119,7 +123,10 @@ func (fs *fileSystem) finishOpen(from caller, opened *handle, flags uint32, out 
 	target.wasOpened = true
 	fs.mutex.Unlock()
 	out.Fh = fs.addHandle(opened)
-	if out.OpenFlags, err = fs.openData(from, opened, flags); err != nil {
+	if out.OpenFlags, err = fs.openData(from, opened, flags); err == nil && fs.usesPassthrough() {
+		err = fs.startPassthrough(opened, out)
+	}
+	if err != nil {
 		fs.releaseHandle(out.Fh)
 	}
 	return err
@@ -137,6 +144,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		}
 	}
 	from := newCaller(cancel, &in.InHeader)
+	_ = fs.publishMappedStores(from, opened) // The stores are in the source, and the attributes expire.
 	fs.releaseProcessLocks(from, opened.node, in.LockOwner)
 	fs.announceClose(from, opened.node, in.Fh)
 	fs.mutex.Lock()
@@ -158,6 +166,9 @@ func (fs *fileSystem) releaseHandle(id uint64) {
 	opened.node.handleCount--
 	fs.closeData(opened)
 	fs.mutex.Unlock()
+	if opened.backingID != 0 {
+		fs.backingFiles.Release(opened.node.id)
+	}
 	opened.close()
 	fs.uses.unpin(opened.pin)
 	fs.dropReference(opened.node)
@@ -169,6 +180,9 @@ func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	err := fs.waitUntilActive(from)
 	if err == nil {
 		err = fs.writeRemotePages(from, opened.node)
+	}
+	if err == nil {
+		err = fs.publishMappedStores(from, opened)
 	}
 	if err != nil {
 		return toStatus(err)

@@ -133,7 +133,7 @@ func TestFailedHandoverLeavesMountServing(t *testing.T) {
 	for _, version := range []int{handoverVersion + 1, handoverVersion} {
 		previous := dialPredecessor(&Options{Source: f.source, Mountpoint: f.mounts[2].mountpoint, MaxCachedFiles: 1})
 		f.check(previous.sendMessage(handoverMessage{
-			Settings:    &mountSettings{version, f.source, DefaultLockspace, f.cluster.GetSocketPath(3), false},
+			Settings:    &mountSettings{version, f.source, DefaultLockspace, f.cluster.GetSocketPath(3), false, false},
 			FormatLevel: formatLevel,
 		}))
 		_, descriptors, err := previous.receiveMessage()
@@ -229,7 +229,7 @@ func TestCloseThatAKilledMountHasRead(t *testing.T) {
 	previous := dialPredecessor(&Options{Source: f.source, Mountpoint: f.mounts[2].mountpoint, MaxCachedFiles: 1})
 	defer previous.Close()
 	f.check(previous.sendMessage(handoverMessage{
-		Settings:    &mountSettings{handoverVersion, f.source, DefaultLockspace, f.cluster.GetSocketPath(3), false},
+		Settings:    &mountSettings{handoverVersion, f.source, DefaultLockspace, f.cluster.GetSocketPath(3), false, false},
 		FormatLevel: formatLevel,
 	}))
 	time.Sleep(maxAttemptTime)

@@ -43,7 +43,7 @@ type handoverMessage struct {
 type mountSettings struct {
 	HandoverVersion               int
 	Source, Lockspace, SocketPath string
-	AllowOther                    bool
+	AllowOther, Passthrough       bool
 }
 
 // handoverSocket connects a mount and its successor.

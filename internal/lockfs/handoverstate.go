@@ -9,6 +9,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/backing"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
@@ -37,6 +38,7 @@ type mountState struct {
 	StaleDevice                           uint64
 	InitRequest                           fusedev.Request
 	CacheTimeout                          time.Duration
+	UsesPassthrough                       bool
 	// Requests have been read from the device, and not begun.
 	Requests []fusedev.Request
 
@@ -138,6 +140,7 @@ type savedHandle struct {
 	IsExecution          bool
 	CopiedTime           *unix.StatxTimestamp
 	WritebackStatus      fuse.Status
+	BackingID            backing.ID
 	// OpenFlags and OpenUser are those of a deferred open, if Descriptor is noDescriptor.
 	OpenFlags int
 	OpenUser  savedCredentials

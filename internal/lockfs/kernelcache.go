@@ -87,9 +87,11 @@ func (fs *fileSystem) getRemainingCacheTime() time.Duration {
 }
 
 // getAttributeTimeout returns the timeout for attributes, which are those of target. It is long for a file that is unlikely to
-// change. A directory's stays short, and so ends every path walk soon after the mount has failed.
+// change. A directory's stays short, and so ends every path walk soon after the mount has failed. With passthrough, a store to a
+// mapping changes the attributes without a lock.
 func (fs *fileSystem) getAttributeTimeout(target *node, attributes *fuse.Attr) time.Duration {
-	if target.isDirectory() || fs.advisory.record.changes.CacheOffset == 0 || time.Since(attributes.ChangeTime()) < stableFileAge {
+	if target.isDirectory() || fs.usesPassthrough() ||
+		fs.advisory.record.changes.CacheOffset == 0 || time.Since(attributes.ChangeTime()) < stableFileAge {
 		return fs.getCacheTimeout(mountlink.MaxCacheTimeout)
 	}
 	return fs.getCacheTimeout(mountlink.LongCacheTimeout)

@@ -64,7 +64,7 @@ func (fs *fileSystem) claimLockspace(ctx context.Context) error {
 }
 
 func (fs *fileSystem) declareLockspace(ctx context.Context) (checked []declaration, err error) {
-	held, checked, err := fs.source.listDeclarations(fs.lockspace)
+	held, checked, err := fs.source.listDeclarations(fs.lockspace, fs.usesPassthrough())
 	if err != nil {
 		return nil, err
 	}
@@ -88,9 +88,14 @@ func (fs *fileSystem) holdDeclaration(ctx context.Context, declared declaration)
 	return locks, nil
 }
 
-func newLockspaceDeclaration(name, lockspace string) declaration {
-	return declaration{name, lockspace, fmt.Sprintf("serves the same files in a lockspace other than %q, "+
-		"so their locks would not conflict: use the same --lockspace on every node", lockspace)}
+// newLockspaceDeclaration includes the use of passthrough, whose stores take no lock and so pass another mount's page cache.
+func newLockspaceDeclaration(name, lockspace string, usesPassthrough bool) declaration {
+	value := lockspace
+	if usesPassthrough {
+		value = fmt.Sprintf("passthrough/%x", sha256.Sum256([]byte(lockspace))) // No lockspace is that long.
+	}
+	return declaration{name, value, fmt.Sprintf("serves the same files in a lockspace other than %q, or differs in --passthrough, "+
+		"so the mounts would miss each other's changes: use the same --lockspace and --passthrough on every node", lockspace)}
 }
 
 // getDeclarationNames returns the names for the directory with key, which is depth levels above the source.
@@ -101,16 +106,16 @@ func getDeclarationNames(depth int, key string) (held string, checked []string) 
 	return "ancestor/" + key, []string{"source/" + key}
 }
 
-func (s *source) listDeclarations(lockspace string) (held, checked []declaration, err error) {
+func (s *source) listDeclarations(lockspace string, usesPassthrough bool) (held, checked []declaration, err error) {
 	keys, err := s.listDirectoryKeys()
 	if err != nil {
 		return nil, nil, err
 	}
 	for depth, key := range keys {
 		heldName, checkedNames := getDeclarationNames(depth, key)
-		held = append(held, newLockspaceDeclaration(heldName, lockspace))
+		held = append(held, newLockspaceDeclaration(heldName, lockspace, usesPassthrough))
 		for _, name := range checkedNames {
-			checked = append(checked, newLockspaceDeclaration(name, lockspace))
+			checked = append(checked, newLockspaceDeclaration(name, lockspace, usesPassthrough))
 		}
 	}
 	if scope, volumeID := s.identifyVolume(); scope != "" {

@@ -54,7 +54,11 @@ func (fs *fileSystem) storeReadData(from caller, call threadCall, input *node, d
 	}
 	reads, requested := fs.listTransfers(from.threadID, input, false), byteRange{offset, offset + int64(len(data))}
 	if len(reads) == 0 && isRingCaller(from.threadID) {
-		return fs.checkRingRead(call, input, requested, append(slices.Clip(otherDevices), fs.mountDevice))
+		devices := otherDevices
+		if !fs.usesPassthrough() {
+			devices = append(slices.Clip(devices), fs.mountDevice)
+		}
+		return fs.checkRingRead(call, input, requested, devices)
 	}
 	var parts []bufferPart
 	for _, read := range reads {

@@ -182,6 +182,9 @@ func (r *tableRestorer) restoreHandle(saved savedHandle) error {
 		node: target, descriptor: r.getDescriptor(saved.Descriptor), accessMode: saved.AccessMode, threadID: saved.ThreadID,
 		isExecution: saved.IsExecution, copiedTime: saved.CopiedTime, writebackStatus: saved.WritebackStatus,
 	}
+	if opened.backingID = saved.BackingID; opened.backingID != 0 {
+		fs.backingFiles.Restore(target.id, opened.backingID)
+	}
 	if opened.descriptor == noDescriptor {
 		opened.deferred = &deferredOpen{flags: saved.OpenFlags, user: saved.OpenUser.restore()}
 		target.addDeferredHandle(opened)

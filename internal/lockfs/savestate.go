@@ -28,7 +28,7 @@ func (f *frozenMount) saveTables() error {
 	state.Link, state.Device = f.addDescriptor(getDescriptor(link)), f.addDescriptor(int(fs.kernel))
 	state.ChangeCounter = f.addDescriptor(fs.monitor.counterDescriptor)
 	state.SourceDevice, state.FileSystemType = fs.source.device, fs.source.fileSystemType
-	state.PathInFileSystem = fs.source.pathInFileSystem
+	state.PathInFileSystem, state.UsesPassthrough = fs.source.pathInFileSystem, fs.usesPassthrough()
 	state.InitRequest, state.LastSessionID = fs.initRequest, fs.daemon.lastSessionID
 	state.CacheTimeout = fs.getRemainingCacheTime()
 	s.saveAdvisoryLocks()
@@ -97,7 +97,7 @@ func (s *tableSaver) saveHandle(id uint64, opened *handle) savedHandle {
 	saved := savedHandle{
 		ID: id, NodeID: opened.node.id, Descriptor: s.addDescriptor(opened.descriptor), AccessMode: opened.accessMode,
 		ThreadID: opened.threadID, CopiedTime: opened.copiedTime, WritebackStatus: opened.writebackStatus,
-		IsExecution: opened.isExecution,
+		IsExecution: opened.isExecution, BackingID: opened.backingID,
 	}
 	if open := opened.deferred; open != nil {
 		saved.OpenFlags, saved.OpenUser = open.flags, open.user.save()

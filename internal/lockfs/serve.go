@@ -72,6 +72,8 @@ type Options struct {
 	MemoryLimit bytesize.Size
 	// AssumeCoherent accepts a source that is not known to be coherent.
 	AssumeCoherent bool
+	// Passthrough makes reads and mappings use the page cache of the source. All mounts of the source must agree on it.
+	Passthrough bool
 	// RefuseLocalLocks attaches a lockfilter.Filter.
 	RefuseLocalLocks bool
 	// RestartSignals makes Serve pass the mount to an interim process, which serves it until the next one starts.
@@ -227,6 +229,9 @@ func (fs *fileSystem) createMount(ctx context.Context, options *Options) (err er
 	if err := fs.connectDaemon(ctx, fs.handover.settings.SocketPath); err != nil {
 		return err
 	}
+	if err := fs.checkPassthrough(); err != nil {
+		return err
+	}
 	go fs.reportStatus()
 	if fs.monitor.changes, fs.monitor.counterDescriptor, err = mountlink.NewChangeCounter(); err != nil {
 		return err
@@ -250,7 +255,7 @@ func (fs *fileSystem) createMount(ctx context.Context, options *Options) (err er
 		}
 	}()
 	fs.lastID++
-	root := &subdirectoryRoot{RawFileSystem: fuse.NewDefaultRawFileSystem(), nodeID: fs.lastID, inode: fs.root.inode}
+	root := &subdirectoryRoot{RawFileSystem: fuse.NewDefaultRawFileSystem(), nodeID: fs.lastID, inode: fs.root.inode, stackDepth: fs.getStackDepth()}
 	if fs.kernel, fs.attached, err = attachMount(options, fs.String(), root); err != nil {
 		return fmt.Errorf("mount on %q, which needs read and write access to /dev/fuse, and root or fusermount3: %w",
 			fs.mountpoint, err)
@@ -258,14 +263,11 @@ func (fs *fileSystem) createMount(ctx context.Context, options *Options) (err er
 	if root.initRequest != nil {
 		fs.changeRootID(root.nodeID)
 	}
-	if err := fs.createServer(); err != nil {
+	if err := fs.initializeServer(ctx, root.initRequest); err != nil {
 		if fs.attached.staleDevice == 0 {
 			err = errors.Join(err, fusedev.Detach(fs.mountpoint))
 		}
 		return fmt.Errorf("mount on %q: %w", fs.mountpoint, err)
-	}
-	if root.initRequest != nil {
-		fs.handleRequest(root.initRequest, make([]byte, pageBytes))
 	}
 	if fs.handover.listener, err = listenForSuccessors(fs.mountpoint, fs.mountDevice); err != nil {
 		fs.warn(fmt.Sprintf("no other process will be able to take this mount over: %v", err))
@@ -323,6 +325,21 @@ func (fs *fileSystem) updateWatchdog(link *linkConnection) {
 	}
 }
 
+// initializeServer creates the server, and gives it initRequest, which has had its reply. Only passthrough cannot leave a new one to the server.
+func (fs *fileSystem) initializeServer(ctx context.Context, initRequest fusedev.Request) error {
+	if err := fs.createServer(); err != nil {
+		return err
+	}
+	if initRequest != nil {
+		fs.handleRequest(initRequest, make([]byte, pageBytes))
+	} else if fs.usesPassthrough() {
+		if err := fs.answerInit(ctx); err != nil {
+			return err
+		}
+	}
+	return fs.createBackingTable()
+}
+
 // createServer also gives the daemon and the watchdog what they need after a crash.
 func (fs *fileSystem) createServer() (err error) {
 	if fs.mountDevice, err = readDevice(fs.mountpoint); err != nil {
@@ -346,20 +363,25 @@ func (fs *fileSystem) createServer() (err error) {
 	if err := errors.Join(err, fs.dropPagesOnSuspension()); err != nil {
 		return err
 	}
-	fs.protocol = newProtocolServer(&enforcer{fileSystem: fs})
+	fs.protocol = newProtocolServer(&enforcer{fileSystem: fs}, fs.getStackDepth())
 	fs.server, err = fusedev.NewServer(fs.kernel, fs.handleGatedRequest)
 	return err
 }
 
-func newProtocolServer(handler fuse.RawFileSystem) *fuse.ProtocolServer {
+// newProtocolServer negotiates passthrough unless stackDepth is zero.
+func newProtocolServer(handler fuse.RawFileSystem, stackDepth int) *fuse.ProtocolServer {
+	var disabled uint64
+	if stackDepth == 0 {
+		disabled = fuse.CAP_PASSTHROUGH
+	}
 	// Without ExplicitDataCacheControl the kernel checks the attributes before each cached read, and so the lease.
 	return fuse.NewProtocolServer(handler, &fuse.MountOptions{
 		MaxWrite: fusedev.MaxRequestBytes, MaxBackground: maxBackgroundRequests,
 		EnableAcl: true, EnableLocks: true, EnableSymlinkCaching: true, DisableReadDirPlus: true,
 		ExtraCapabilities:    fuse.CAP_DONT_MASK | fuse.CAP_DIRECT_IO_ALLOW_MMAP | syncfsCapability,
-		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
-		Logger:               log.New(io.Discard, "", 0), // It reports each optional request that it lacks.
-		PanicHandler:         func(cause any) fuse.Status { panic(cause) },
+		DisabledCapabilities: disabled, MaxStackDepth: stackDepth,
+		Logger:       log.New(io.Discard, "", 0), // It reports each optional request that it lacks.
+		PanicHandler: func(cause any) fuse.Status { panic(cause) },
 	})
 }
 
@@ -458,7 +480,7 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 	fs.entries.fs, fs.hidden.fs, fs.moves.fs, fs.moves.mountpoint = fs, fs, fs, options.Mountpoint
 	fs.scans = scanPrefetcher{fs: fs, byDirectory: map[*node]*directoryScan{}}
 	fs.missing = missingNameCache{fs: fs, byDirectory: map[*node]*missingNames{}}
-	fs.handover.settings = mountSettings{handoverVersion, options.Source, fs.lockspace, socketPath, options.AllowOther}
+	fs.handover.settings = mountSettings{handoverVersion, options.Source, fs.lockspace, socketPath, options.AllowOther, options.Passthrough}
 	fs.advisory.interrupted = interruptedCalls{byKey: map[callKey]*interruptedCall{}, reservations: map[*reservation]*node{}}
 	fs.uses.fs, fs.uses.uses = fs, map[lockKey]*fileUse{}
 	fs.localLocks.mustRefuse = options.RefuseLocalLocks

@@ -29,6 +29,7 @@ type subdirectoryRoot struct {
 	fuse.RawFileSystem // answers ENOSYS
 	// nodeID and inode are those of the subdirectory.
 	nodeID, inode uint64
+	stackDepth    int
 	// initRequest is set once the subdirectory is mounted. The mount's own server must replay it.
 	initRequest fusedev.Request
 }
@@ -90,7 +91,7 @@ func (r *subdirectoryRoot) cloneSubdirectory(device fusedev.Device, options fuse
 func (r *subdirectoryRoot) startServing(device fusedev.Device) (stop func()) {
 	mustStop := make(chan struct{})
 	go func() {
-		protocol, input, output := newProtocolServer(r), make([]byte, 2*fusedev.MaxRequestBytes), make([]byte, pageBytes)
+		protocol, input, output := newProtocolServer(r, r.stackDepth), make([]byte, 2*fusedev.MaxRequestBytes), make([]byte, pageBytes)
 		for {
 			select {
 			case <-mustStop:

@@ -24,7 +24,7 @@ func TestSyncfsIsNegotiatedAndReachesSource(t *testing.T) {
 	t.Parallel()
 	f, buffer := &fixture{TB: t}, make([]byte, pageBytes)
 	fs := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem()}
-	fs.protocol = newProtocolServer(fs)
+	fs.protocol = newProtocolServer(fs, 0)
 	reply := fs.handleRequest(encodeRequest(f, fuse.InitIn{
 		InHeader: fuse.InHeader{Opcode: uint32(fusedev.OpcodeInit)}, Major: 7, Minor: 47,
 		Flags: fuse.CAP_INIT_EXT, Flags2: syncfsCapability >> 32,

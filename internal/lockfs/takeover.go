@@ -72,10 +72,13 @@ func (p *predecessor) requestState(settings *mountSettings) error {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || mountlink.IsClosedError(err) {
 		return errPredecessorExited
 	}
-	if err == nil {
-		p.state = *message.State
+	if err != nil {
+		return err
 	}
-	return err
+	if p.state = *message.State; settings.Passthrough != p.state.UsesPassthrough { // An older release ignores that setting.
+		return errors.New("it runs without --passthrough, so unmount it to change that")
+	}
+	return nil
 }
 
 // takeOverMount begins to serve the mount of previous. After an error that process still serves it.
@@ -165,11 +168,7 @@ func (r *tableRestorer) restoreDevice() (err error) {
 		return err
 	}
 	fs.root = &node{id: r.state.Nodes[0].ID} // restoreTables replaces it.
-	if err := fs.createServer(); err != nil {
-		return err
-	}
-	fs.handleRequest(r.state.InitRequest, make([]byte, pageBytes))
-	return nil
+	return fs.initializeServer(fs.lifetime, r.state.InitRequest)
 }
 
 func (r *tableRestorer) waitForCommit() error {

@@ -87,11 +87,11 @@ func (m *mountProcess) hasExited() bool {
 
 // mountSet is a cluster with one mount for each node.
 type mountSet struct {
-	t                    *testing.T
-	cluster              *localcluster.Cluster
-	sources, mountpoints [nodeCount]string
-	processes            [nodeCount]*mountProcess
-	hasGates             bool
+	t                         *testing.T
+	cluster                   *localcluster.Cluster
+	sources, mountpoints      [nodeCount]string
+	processes                 [nodeCount]*mountProcess
+	hasGates, usesPassthrough bool
 }
 
 // createPublicDirectory returns a temporary directory that every user can reach.
@@ -132,6 +132,9 @@ func startMountsWithOptions(t *testing.T, kind faultKind, options localcluster.O
 	t.Helper()
 	skipWithoutFUSE(t)
 	set := &mountSet{t: t, sources: getSources(t), hasGates: hangDurations[kind] != 0 || kind == failSource}
+	if set.usesPassthrough = usesPassthrough(t); set.usesPassthrough {
+		clustertest.SkipWithoutPassthrough(t)
+	}
 	options.NodeCount, options.Binary, options.IsOtherVersion = nodeCount, *binaryFlag, *binaryFlag != ""
 	if kind.stopsDaemon() {
 		options.FailureTimeout = 15 * time.Second
@@ -149,6 +152,9 @@ func (s *mountSet) startMount(t *testing.T, node int) {
 	t.Helper()
 	arguments := []string{s.cluster.GetBinary(), "mount", "--allow-other", "--socket", s.cluster.GetSocketPath(node + 1),
 		s.sources[node], s.mountpoints[node]}
+	if s.usesPassthrough {
+		arguments = append(arguments, "--passthrough")
+	}
 	mount := &mountProcess{command: exec.Command(arguments[0], arguments[1:]...), exited: make(chan struct{})}
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	requireNoError(t, err)

@@ -140,6 +140,9 @@ func (r *runner) runProgram(t *testing.T, p program) (history []call) {
 	if p.fault.kind != noFault {
 		r.mounts.recoverFromFault(t, p.fault, faultTime, history)
 	}
+	if usesPassthrough(t) {
+		exemptRefusedSplices(history)
+	}
 	r.callWorker(t, 0, request{Remove: filepath.Join(r.directories[0], name)})
 	r.isInRound = false
 	slices.SortStableFunc(history, func(a, b call) int { return cmp.Compare(a.Result.Start, b.Result.Start) })

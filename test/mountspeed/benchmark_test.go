@@ -51,7 +51,7 @@ func startBindfs(b *testing.B, source string) (mountpoints []string) {
 
 func startComparison(b *testing.B) *comparison {
 	c := &comparison{source: createPublicDirectory(b), rootsByTarget: map[string][]string{}}
-	c.mounts = startMounts(b, benchmarkNodeCount, c.source)
+	c.mounts = startMounts(b, benchmarkNodeCount, c.source, strings.Fields(*mountFlagsFlag)...)
 	for target := range strings.SplitSeq(*targetsFlag, ",") {
 		switch target {
 		case "bare":

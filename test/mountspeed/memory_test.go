@@ -11,7 +11,7 @@ import (
 
 var (
 	fileCountFlag  = flag.Int("file-count", 50000, "the number of files that BenchmarkMemory reads")
-	mountFlagsFlag = flag.String("mount-flags", "", "further flags of the mount in BenchmarkMemory, separated by spaces")
+	mountFlagsFlag = flag.String("mount-flags", "", "further flags of the mounts in the benchmarks, separated by spaces")
 )
 
 // readMemoryBytes returns a field of the process's status that is in KiB.
