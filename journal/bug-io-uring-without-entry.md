@@ -14,12 +14,14 @@
 
 **Cost.** A read without an entry can fail although its buffer is elsewhere, if its process stores to a mapping whose file is also written or used by another node. Before Linux 6.10 no read has an entry.
 
-**What remains.**
+**Later.** Two writes still had the wrong effect in silence. Each request equals a correct one, so both now fail with `EAGAIN`, and the correct one must be repeated.
 
-| Subtest of `TestKernelLimit` | Why |
-|---|---|
-| `IOUringReadWithoutEntry` | The kernel's own invalidation, as for an `mmap`, looks like an `msync`. A mapping on another mount is not covered either |
-| `IOUringNoAppendWithoutEntry` | At the size before another node's write, the request equals that of an append that started before that write, which must succeed |
-| `IOUringAppendWithoutEntry` | Over zeros, the request equals that of a node that fills its own block. Refusing it was tried and undone |
+| Request | Wrong reading | Correct call that now fails too |
+|---|---|---|
+| At an outdated size, over zeros, without a positional entry | `RWF_APPEND` replaced another node's zeros | The first write of a node that fills its own part of a file, while another node extends it. It also affects untraceable callers |
+| With `O_APPEND`, off the end, without an entry | `RWF_NOAPPEND` appended | An append through io_uring whose entry is gone, beside another node's |
 
-**Tests.** `TestIOUringReadIntoMapping/io_uring_erased_read` and `TestWriteBesideAppend/IOUringNoAppendAfterOwnWrite` fail without the fix.
+**What remains.** `RWF_NOAPPEND` of an untraceable caller (`TestUntraceableCallerLimit/NoAppend`): refusing that request would fail every shared log on a user's mount.
+Without [passthrough](mount-passthrough.md), `TestKernelLimit/IOUringReadWithoutEntry`: the kernel's own invalidation, as for an `mmap`, looks like an `msync`. A mapping on another mount is not covered either.
+
+**Tests.** `TestIOUringReadIntoMapping/io_uring_erased_read`, and `IOUringNoAppendAfterOwnWrite`, `IOUringAppendWithoutEntry` and `IOUringNoAppendWithoutEntry` of `TestWriteBesideAppend`, fail without the fix.
