@@ -98,6 +98,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [A running program on a mount](mount-running-programs.md)
 - [Making the mount's source coherent](mount-sources.md)
 - [The mount's speed](mount-speed.md)
+- [Reads and mappings from the source's cache](mount-passthrough.md)
 - [What the mount lets the kernel cache](mount.md)
 
 ## Measurements
