@@ -184,6 +184,9 @@ type EngineStatistics struct {
 	MasteredGroups    int64 `json:"mastered_groups"`
 	MasteredResources int64 `json:"mastered_resources"`
 	DirectoryEntries  int64 `json:"directory_entries"`
+	// BackupShards is the number of other nodes' shards of which the node has a complete backup, and BackupEntries the groups in its copies.
+	BackupShards  int64 `json:"backup_shards"`
+	BackupEntries int64 `json:"backup_entries"`
 	// HeldLocks and PendingRequests count those of the node's clients.
 	HeldLocks       int64 `json:"held_locks"`
 	PendingRequests int64 `json:"pending_requests"`

@@ -40,8 +40,7 @@ func (c *testCluster) findForeignName(prefix string) loftlock.Resource {
 	}
 }
 
-// lockUnusedNames requests names of all shards through node 1, and returns once nineteen in twenty are granted.
-// A fifth are in the shards of silentNode. The rest allows for those that its witness takes for its own groups.
+// lockUnusedNames requests names of all shards through node 1, and returns once they are granted. A fifth are in the shards of silentNode.
 func (c *testCluster) lockUnusedNames(prefix string) {
 	c.t.Helper()
 	const nameCount = 400
@@ -59,7 +58,7 @@ func (c *testCluster) lockUnusedNames(prefix string) {
 			}
 		})
 	}
-	c.waitUntil("the unused names are granted", func() bool { return grantCount.Load() >= nameCount*19/20 })
+	c.waitUntil("the unused names are granted", func() bool { return grantCount.Load() == nameCount })
 }
 
 func TestUnfencedNodeBlocksOnlyWhatItMayHold(t *testing.T) {

@@ -36,7 +36,7 @@ func TestDeathOfHeavyMasterOverloadsOnlyNaivePlacement(t *testing.T) {
 			c.stalled, c.engines = heavyMaster, c.engines[:nodeCount-1]
 			for _, survivor := range c.engines {
 				survivor.SetExternalBytes(fillBytes - survivor.node.Memory.GetUsedBytes())
-				survivor.ApplyView(&next)
+				survivor.ApplyView(c.addBackups(&next))
 			}
 			c.advanceTime(time.Second)
 

@@ -32,6 +32,9 @@ type testCluster struct {
 	ignoresCap bool
 	// maxTotalWork, unless it is zero, bounds countWork.
 	maxTotalWork int
+	// lastView is the latest that addBackups has seen.
+	lastView     *view.View
+	omitsBackups bool
 }
 
 func newTestCluster(t *testing.T, nodeCount int, capBytes int64, policy placement.Options) *testCluster {
@@ -42,7 +45,17 @@ func newTestCluster(t *testing.T, nodeCount int, capBytes int64, policy placemen
 // newShardedTestCluster gives one shard to each of the first shardCount engines.
 func newShardedTestCluster(t *testing.T, nodeCount, shardCount int, capBytes int64, policy placement.Options) *testCluster {
 	t.Helper()
-	c := &testCluster{t: t, now: time.Second}
+	return (&testCluster{t: t}).start(nodeCount, shardCount, capBytes, policy)
+}
+
+// newClusterWithoutBackups is newTestCluster for a test of a shard that is rebuilt from reports.
+func newClusterWithoutBackups(t *testing.T, nodeCount int, capBytes int64, policy placement.Options) *testCluster {
+	t.Helper()
+	return (&testCluster{t: t, omitsBackups: true}).start(nodeCount, 1, capBytes, policy)
+}
+
+func (c *testCluster) start(nodeCount, shardCount int, capBytes int64, policy placement.Options) *testCluster {
+	c.now = time.Second
 	c.view = view.View{Epoch: 1, GroupDigits: resource.DefaultGroupDigits}
 	for owner := 1; owner <= shardCount; owner++ {
 		c.view.Shards = append(c.view.Shards, view.Shard{Owner: view.MemberID(owner), Epoch: 1})
@@ -57,8 +70,21 @@ func newShardedTestCluster(t *testing.T, nodeCount, shardCount int, capBytes int
 	return c
 }
 
+// addBackups sets the backups of next as membership does, and returns it.
+func (c *testCluster) addBackups(next *view.View) *view.View {
+	if c.lastView == nil {
+		c.lastView = &view.View{Shards: make([]view.Shard, len(next.Shards))}
+	}
+	if next.Backups = c.lastView.Backups; next.Epoch > c.lastView.Epoch && !c.omitsBackups {
+		next.AssignBackups(c.lastView)
+		c.lastView = new(*next)
+	}
+	return next
+}
+
 func (c *testCluster) startEngine(member view.Member, policy placement.Options) {
 	firstView := c.view
+	c.addBackups(&firstView)
 	added, err := New(Config{Self: member.ID, AllowsDemotion: true, CapBytes: member.CapBytes, FailureTimeout: 6 * time.Second, DeadlockTimeout: time.Second, Policy: policy}, &firstView, c, c.now)
 	if err != nil {
 		c.t.Fatal(err)
@@ -204,7 +230,7 @@ func (c *testCluster) removeNode(nodeIndex int) {
 func (c *testCluster) applyView() {
 	for _, e := range c.engines {
 		if next := c.view; next.FindMember(e.node.Self) != nil {
-			e.ApplyView(&next)
+			e.ApplyView(c.addBackups(&next))
 		}
 	}
 }

@@ -48,8 +48,9 @@ func TestDelegationResumesAfterWriteBurst(t *testing.T) {
 func TestCanceledParkedRequestsAreFreed(t *testing.T) {
 	c := newTestCluster(t, 3, 16<<20, firstNodeMasters)
 	c.acquireDelegation(1, "name")
-	c.lock(0, 1, []byte("unrelated"), resource.NL, 0) // a new group would wait for the witness, which is about to stall
-	c.expectEvent(wire.EventGranted)
+	c.lock(0, 1, []byte("unrelated"), resource.NL, 0) // a lookup would wait until the shard's backup, which is about to stall, is a suspect
+	c.lock(2, 1, []byte("name"), resource.NL, 0)
+	c.expectEvents(wire.EventGranted, 2)
 	c.stalled = c.engines[1]
 	for range 25_000 {
 		c.lock(2, 1, []byte("name"), resource.EX, 0)
@@ -166,6 +167,8 @@ func TestDelegationOfUnusedResourcesEnds(t *testing.T) {
 		c.acquireDelegation(1, "f.00")
 		c.advanceTime(time.Second)
 	}
+	c.lock(2, 0, []byte("f.51"), resource.NL, 0) // a lookup would wait until the shard's backup is a suspect
+	c.expectEvent(wire.EventGranted)
 	c.stalled = c.engines[1]
 	c.lock(2, 0, []byte("f.50"), resource.EX, 0)
 	c.expectEvent(wire.EventGranted)

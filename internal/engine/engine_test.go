@@ -74,7 +74,7 @@ func TestLookupsAtStalledDirectoryStayUnderCap(t *testing.T) {
 	handles, requester := c.fill(2, strings.Repeat("long", 250)+"%d/x"), c.engines[2]
 	requester.SetExternalBytes(requester.node.Memory.Rebuild - requester.node.Memory.GetUsedBytes())
 	c.view.Epoch, c.view.Members, c.view.Shards = 2, c.view.Members[1:], []view.Shard{{Owner: 2, Epoch: 2}}
-	requester.ApplyView(&c.view)
+	requester.ApplyView(c.addBackups(&c.view))
 	c.stalled = c.engines[1]
 	for _, handle := range handles {
 		c.unlock(2, handle)
@@ -87,13 +87,13 @@ func TestLookupsAtStalledDirectoryStayUnderCap(t *testing.T) {
 
 // No master can confirm a release in a shard that does not fit, so the releases themselves must make it fit.
 func TestOverflowedShardReturnsAfterReleases(t *testing.T) {
-	c := newTestCluster(t, 3, 2<<20, firstNodeMasters)
+	c := newClusterWithoutBackups(t, 3, 2<<20, firstNodeMasters)
 	handles, directory := c.fill(2, strings.Repeat("long", 100)+"%d/x"), c.engines[1]
 	directory.SetExternalBytes(directory.node.Memory.Admission)
 	c.stalled = c.engines[0]
 	c.view.Epoch, c.view.Members, c.view.Shards = 2, c.view.Members[1:], []view.Shard{{Owner: 2, Epoch: 2}}
 	for _, survivor := range c.engines[1:] {
-		survivor.ApplyView(&c.view)
+		survivor.ApplyView(c.addBackups(&c.view))
 	}
 	if c.advanceTime(time.Second); directory.directory.CountUnmastered() == 0 {
 		t.Fatalf("the entries of %d groups fit in the directory", len(handles))
@@ -132,7 +132,7 @@ func TestCounterNeverCarriesIntoEpoch(t *testing.T) {
 	}
 	c.view.Epoch++
 	for _, e := range c.engines {
-		e.ApplyView(&c.view)
+		e.ApplyView(c.addBackups(&c.view))
 	}
 	if second := c.expectEvent(wire.EventGranted).Grants[0].Sequence; node.GetEpoch(first) != 1 || node.GetEpoch(second) != 2 {
 		t.Errorf("sequence numbers are %#x and %#x", first, second)

@@ -52,6 +52,7 @@ func newFleet(t *testing.T, serverCount, workerCount int) *fleet {
 		f.view.Members = append(f.view.Members, view.Member{ID: view.MemberID(number), Node: uint32(number), CapBytes: fleetCapBytes})
 	}
 	f.view.Shards = view.AssignShards(make([]view.Shard, 512), f.view.Members, nil, 1)
+	f.view.AssignBackups(&view.View{Shards: make([]view.Shard, len(f.view.Shards))})
 	for _, member := range f.view.Members {
 		f.startNode(member.ID)
 	}

@@ -32,7 +32,7 @@ func TestWaitingRequestsDoNotPollDuringRecovery(t *testing.T) {
 			}
 			c.stalled, c.engines = c.engines[3], c.engines[:3]
 			for _, survivor := range c.engines {
-				survivor.ApplyView(&next)
+				survivor.ApplyView(c.addBackups(&next))
 			}
 			requester := c.engines[1]
 			c.stalled = c.engines[2]

@@ -37,7 +37,7 @@ func TestUnmasteredGroupsSurviveIndexGrowth(t *testing.T) {
 	next.Epoch, next.Members = 2, c.view.Members[:2]
 	c.stalled, c.engines = c.engines[2], c.engines[:2]
 	for _, survivor := range c.engines {
-		survivor.ApplyView(&next)
+		survivor.ApplyView(c.addBackups(&next))
 	}
 	for directory.directory.CountRecovering() == 0 {
 		directory.Run()
@@ -82,7 +82,7 @@ func TestRecoveryProceedsOnSaturatedLinks(t *testing.T) {
 	next := c.view
 	next.Epoch, next.Members = 2, c.view.Members[:3]
 	for _, survivor := range c.engines {
-		survivor.ApplyView(&next)
+		survivor.ApplyView(c.addBackups(&next))
 	}
 
 	for count := 0; slices.ContainsFunc(c.engines, func(e *Engine) bool { return e.recovery.CountRecovering() > 0 }); count++ {
@@ -152,7 +152,7 @@ func TestRoundsOfIdleClusterConnectFewPairs(t *testing.T) {
 
 func TestRoundDoesNotWaitForSilentRelay(t *testing.T) {
 	const nodeCount = 16
-	c := newTestCluster(t, nodeCount, 16<<20, placement.Options{})
+	c := newClusterWithoutBackups(t, nodeCount, 16<<20, placement.Options{})
 	c.advanceTime(time.Minute) // no link is in use any more
 	c.view.Epoch, c.view.Shards = 2, []view.Shard{{Owner: 1, Epoch: 2}}
 	c.stalled = c.engines[1]
@@ -163,7 +163,7 @@ func TestRoundDoesNotWaitForSilentRelay(t *testing.T) {
 	// The members behind the relay have reported, so its removal completes the shard without another request.
 	c.view.Epoch, c.view.Members = 3, slices.Delete(slices.Clone(c.view.Members), 1, 2)
 	next := c.view
-	c.engines[0].ApplyView(&next)
+	c.engines[0].ApplyView(c.addBackups(&next))
 	if count := c.engines[0].directory.CountRecovering(); count != 0 {
 		t.Errorf("the directory has %d incomplete shards after the removal of the relay", count)
 	}

@@ -26,7 +26,7 @@ func (c *testCluster) replaceNode(nodeIndex int) int {
 	c.removed = append(c.removed, c.engines[nodeIndex])
 	for _, e := range c.engines {
 		if next := c.view; !slices.Contains(c.removed, e) {
-			e.ApplyView(&next)
+			e.ApplyView(c.addBackups(&next))
 		}
 	}
 	c.startEngine(successor, c.engines[nodeIndex].node.Policy)

@@ -47,6 +47,7 @@ func (e *Engine) Run() time.Duration {
 	}
 	if host.Network.CanCheckSilence() && host.Network.CheckSilence() {
 		host.Loads.Suspects = host.Network.SuspectedServers
+		e.directory.RerouteResults()
 		e.master.RetrySilentWaits()
 		e.requester.ResumeHeldBackGroups()
 	}

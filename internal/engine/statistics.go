@@ -41,6 +41,7 @@ func (e *Engine) GetStatistics() wire.EngineStatistics {
 	for trigger := placement.TriggerNone + 1; trigger < placement.TriggerCount; trigger++ {
 		migrations[trigger.String()] = groups.MigrationCounts[trigger]
 	}
+	backupShardCount, copiedEntryCount := e.directory.CountBackups()
 	return wire.EngineStatistics{
 		Epoch:                     e.node.View.Epoch,
 		Suspended:                 !e.node.CanServe(),
@@ -53,7 +54,9 @@ func (e *Engine) GetStatistics() wire.EngineStatistics {
 		BufferBytes:               memory.GetBufferBytes(),
 		MasteredGroups:            groups.GroupCount,
 		MasteredResources:         int64(e.master.Table.CountResources()),
-		DirectoryEntries:          int64(e.directory.CountEntries()),
+		DirectoryEntries:          int64(e.directory.CountEntries() - copiedEntryCount),
+		BackupShards:              int64(backupShardCount),
+		BackupEntries:             int64(copiedEntryCount),
 		HeldLocks:                 requests.HeldLocks,
 		PendingRequests:           int64(e.requester.CountRequests()),
 		OperationCount:            e.node.Activity.Client.Count,

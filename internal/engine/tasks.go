@@ -66,8 +66,8 @@ func (e *Engine) listForegroundTasks(turns *turnOrder) {
 	if turns.takeTurn(r.CanResumeExpedited()) {
 		r.ResumeExpedited()
 	}
-	if turns.takeTurn(e.directory.CanResumeWitnessed()) {
-		e.directory.ResumeWitnessed()
+	if turns.takeTurn(e.directory.CanReleaseResults()) {
+		e.directory.ReleaseResults()
 	}
 	if turns.takeTurn(m.CanResumeQueues()) {
 		m.ResumeQueues()
@@ -113,8 +113,8 @@ func (e *Engine) listBackgroundTasks(turns *turnOrder) {
 	if turns.takeTurn(d.IsScanning()) {
 		d.ContinueScan()
 	}
-	if turns.takeTurn(d.CanCertify()) {
-		d.Certify()
+	if turns.takeTurn(d.CanContinueCopies()) {
+		d.ContinueCopies()
 	}
 	if turns.takeTurn(d.CanPlace()) {
 		d.Place()

@@ -21,7 +21,7 @@ func (c *testCluster) changeWorkers(delta view.WorkerDelta) {
 	}
 	for _, e := range c.engines {
 		if next := c.view; next.FindMember(e.node.Self) != nil {
-			c.checkStep(e, func() { e.ApplyView(&next) })
+			c.checkStep(e, func() { e.ApplyView(c.addBackups(&next)) })
 		} else if !slices.Contains(c.removed, e) {
 			c.removed = append(c.removed, e)
 		}

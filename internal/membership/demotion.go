@@ -43,7 +43,7 @@ func (c *coordinator) planDemotion(d *draft) {
 	if len(members) == 0 || !c.canCommitOptionalChange(d) {
 		return
 	}
-	// A node that skips the previous view cannot use the witness's report.
+	// The previous view may have named backups, which need time for their refill.
 	dueTime := c.viewTime + c.timing.viewGap
 	for _, member := range members {
 		dueTime = max(dueTime, c.getServiceExpiryTime(member))
@@ -60,7 +60,7 @@ func (c *coordinator) planDemotion(d *draft) {
 	}
 }
 
-// selectDemotions returns the records in d of the members to demote. Their shards create groups at once if all members that
+// selectDemotions returns the records in d of the members to demote. Their shards all have a backup elsewhere if all members that
 // have fallen silent are in one rack. Otherwise each keeps its shards for massDemotionDelay, since it may return before the others.
 func (c *coordinator) selectDemotions(d *draft) []*replicated.Record {
 	if c.config.DisablesDemotion || len(d.Members) < minDemotionMemberCount || d.IsQuorumStopped() {
@@ -170,8 +170,8 @@ func (c *coordinator) planStability(d *draft) {
 	}
 }
 
-// assignShards returns the shard table of the draft's view, which has the epoch d.Epoch.
-func (d *draft) assignShards() []view.Shard {
+// assignShards returns the shard table of the draft's view, which has the epoch d.Epoch, and the replicas of each shard.
+func (d *draft) assignShards() (shards []view.Shard, backups []view.Replicas) {
 	members, previous := make([]view.Member, len(d.Members)), slices.Clone(d.Shards)
 	isUnsuitable := func(member *replicated.Record) bool {
 		return member.IsUnstable() || slices.Contains(d.shardless, member.ID)
@@ -208,13 +208,13 @@ func (d *draft) assignShards() []view.Shard {
 			members[index].Draining = false
 		}
 	}
-	shards := view.AssignShards(previous, members, dead, d.Epoch)
+	shards = view.AssignBackedUpShards(previous, d.Backups, members, dead, d.Epoch)
 	for index, shard := range previous {
 		if len(demotedIDs) > 0 && !slices.Contains(demotedIDs, shard.Owner) {
 			shards[index] = shard
 		}
 	}
-	return shards
+	return shards, view.ChooseBackups(d.Backups, shards, members, dead)
 }
 
 func (m *member) logDemotion() {

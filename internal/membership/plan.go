@@ -100,7 +100,8 @@ func (c *coordinator) proposeNextChange() {
 			c.logger.Error("cannot change the view: the epochs are exhausted", "epoch", current.Epoch)
 			return
 		}
-		next.Moves, c.needsEpoch = d.listShardMoves(), false
+		next.Moves, next.BackupMoves = d.listShardMoves(!c.config.DisablesDemotion)
+		c.needsEpoch = false
 	}
 	changesServers := changesView || len(next.Members) > 0 || d.PolicyPaused != current.PolicyPaused ||
 		d.RestartVersion != current.RestartVersion || !slices.Equal(d.Voters, current.Voters) ||
@@ -139,14 +140,22 @@ func recordEpoch(c *replicated.Change) {
 	}
 }
 
-func (d *draft) listShardMoves() [][2]uint16 {
-	var moves [][2]uint16
-	for index, shard := range d.assignShards() {
+// listShardMoves names backups only if hasBackups is set, since only a demotion replaces a silent one.
+func (d *draft) listShardMoves(hasBackups bool) (moves [][2]uint16, backupMoves [][3]uint16) {
+	shards, backups := d.assignShards()
+	current := view.View{Backups: d.Backups}
+	for index, shard := range shards {
 		if shard != d.Shards[index] {
 			moves = append(moves, [2]uint16{uint16(index), uint16(shard.Owner)})
 		}
+		if !hasBackups {
+			backups[index] = view.Replicas{}
+		}
+		if backups[index] != current.GetBackup(index).Replicas {
+			backupMoves = append(backupMoves, [3]uint16{uint16(index), uint16(backups[index].Member), uint16(backups[index].Arbiter)})
+		}
 	}
-	return moves
+	return moves, backupMoves
 }
 
 // planCaps follows the members that have changed their memory caps. It does

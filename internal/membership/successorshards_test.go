@@ -16,11 +16,11 @@ func TestSuccessorOfMemberWithoutShardsGetsNoneDuringItsReplay(t *testing.T) {
 		d.Members[index].Member, d.Members[index].Stage = view.Member{ID: id, CapBytes: 1 << 20}, replicated.StageAlive
 	}
 	d.Members[1].JoinVersion, d.Members[1].Predecessor.Member = d.Version, view.Member{ID: 2, Successor: 3, DemotedEpoch: 2}
-	if shards := d.assignShards(); !slices.Equal(shards, d.Shards) {
+	if shards, _ := d.assignShards(); !slices.Equal(shards, d.Shards) {
 		t.Errorf("the shards are %v during the replay, expected %v", shards, d.Shards)
 	}
 	d.Members[1].Predecessor.Member = view.Member{}
-	if shards := d.assignShards(); slices.Equal(shards, d.Shards) {
+	if shards, _ := d.assignShards(); slices.Equal(shards, d.Shards) {
 		t.Error("the successor has no shard after the replay")
 	}
 }

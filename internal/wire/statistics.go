@@ -17,6 +17,8 @@ type EngineStatistics struct {
 	MasteredGroups    int64 `json:"mastered_groups"`
 	MasteredResources int64 `json:"mastered_resources"`
 	DirectoryEntries  int64 `json:"directory_entries"`
+	BackupShards      int64 `json:"backup_shards"`
+	BackupEntries     int64 `json:"backup_entries"`
 	HeldLocks         int64 `json:"held_locks"`
 	PendingRequests   int64 `json:"pending_requests"`
 

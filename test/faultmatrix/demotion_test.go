@@ -13,7 +13,7 @@ import (
 const (
 	demotionLimit = 3 * time.Second
 	electionLimit = 2 * time.Second
-	// maxSlowProbePercent allows for the free resources that a demoted node's witness takes for that node's own.
+	// maxSlowProbePercent allows for probes that a loaded machine delays.
 	maxSlowProbePercent = 5
 )
 

@@ -15,6 +15,12 @@ import (
 // are fenced, so while any exists only the shards without an owner move.
 // The same holds while a member is demoted, but that one owns no shard.
 func AssignShards(previous []Shard, members []Member, dead []MemberID, epoch uint32) []Shard {
+	return AssignBackedUpShards(previous, nil, members, dead, epoch)
+}
+
+// AssignBackedUpShards is AssignShards for shards with backups. One that moves goes to its backup, which has its entries,
+// unless that has its share already and no member is absent. Any other new owner might be the next to be found silent.
+func AssignBackedUpShards(previous []Shard, backups []Backup, members []Member, dead []MemberID, epoch uint32) []Shard {
 	quotas := selectOwners(members, dead)
 	byID := make(map[MemberID]*shardQuota, len(quotas))
 	for _, quota := range quotas {
@@ -45,6 +51,15 @@ func AssignShards(previous []Shard, members []Member, dead []MemberID, epoch uin
 			freeIndexes = append(freeIndexes, index)
 		}
 	}
+	freeIndexes = slices.DeleteFunc(freeIndexes, func(index int) bool {
+		quota := byID[getBackup(backups, index).Member]
+		if quota == nil || !isAnyAbsent && quota.count >= quota.limit {
+			return false
+		}
+		shards[index] = Shard{Owner: quota.id, Epoch: epoch}
+		quota.count++
+		return true
+	})
 	slices.SortStableFunc(quotas, func(a, b *shardQuota) int { return cmp.Compare(a.id, b.id) })
 	for _, index := range freeIndexes {
 		shards[index] = Shard{Epoch: epoch}

@@ -73,6 +73,8 @@ type View struct {
 	Members []Member
 	// Shards has a power-of-two length that is fixed when the cluster is created.
 	Shards []Shard
+	// Backups has the length of Shards, or is empty if the cluster keeps no backups.
+	Backups []Backup `json:",omitempty"`
 	// LostCapBytes sums the caps of the fenced servers with a rack that have not been replaced. Their
 	// groups are in the memory reserve, which is smaller by that much until the locks fit beside a whole one.
 	LostCapBytes int64 `json:",omitempty"`

@@ -91,7 +91,7 @@ func (d *Directory) prioritizePlacement(groupCell arena.Cell) {
 		}
 		if entry.state == entryAssigned && d.Network.HasCredit(entry.master, network.Notice) {
 			reference := peer.Reference{Hash: d.Groups.Get(groupCell).Hash, Generation: entry.generation.Load()}
-			network.Send(d.Network, entry.master, peer.ExpediteRebuild{Reference: reference})
+			sendResult(d, peer.LookupID{Hash: reference.Hash}, entry.master, network.Notice, network.Immediate, peer.ExpediteRebuild{Reference: reference})
 		}
 	}
 }
@@ -132,7 +132,7 @@ func (d *Directory) assignGroup(groupCell arena.Cell) {
 	d.Loads.AddBytes(target, store.ToBytes(int(entry.cellCount)))
 	message.Reference = peer.Reference{Hash: group.Hash, Generation: d.setMaster(groupCell, target)}
 	message.Key = d.Groups.LoadKey(group)
-	network.Send(d.Network, target, message)
+	sendReply(d, group.Hash, target, message)
 }
 
 func (d *Directory) chooseTarget(entry *entryRecord, users peer.MemberList) view.MemberID {
@@ -165,7 +165,7 @@ func (d *Directory) leaveUnmastered(groupCell arena.Cell) {
 
 func (d *Directory) handleAssignResult(sender view.MemberID, message peer.AssignResult) {
 	groupCell, entry := d.findEntry(message.Reference, entryAssigned)
-	if entry == nil && message.Outcome != peer.AssignRebuilt { // a master gives up a copy that it has served in part
+	if entry == nil && message.Outcome != peer.AssignRebuilt { // a master gives up a copy that it has served in part, or has committed
 		groupCell, entry = d.findEntry(message.Reference, entryMastered)
 	}
 	if entry == nil {

@@ -1,13 +1,15 @@
 // Package directory is the role that knows, for the groups of a node's hash shards, who masters each and who uses it.
 //
 // lookup.go answers requesters and decides migrations. orphan.go and assign.go have the groups of a dead
-// master rebuilt, and shard.go and round.go rebuild the entries of a shard that has changed hands.
-// takeover.go and witness.go let the same happen for a node that is only demoted.
+// master rebuilt, and takeover.go lets the same happen for one that is only demoted. backup.go logs each change to the shard's
+// backup, and results.go holds the answers until that, or the arbiter of arbiter.go, has acknowledged. copysender.go and copyreceiver.go
+// copy whole shards. shard.go and round.go confirm or rebuild the entries of a shard that has changed hands.
 //
 // Invariants:
 //   - Each change of a group's master takes a new generation, above every earlier one of its shard.
 //   - In a complete shard, an entry's users include every node that has, or without another lookup could get, a lock in the group.
-//   - A shard that is not complete rebuilds no group, and creates only those that cannot have locks.
+//   - A shard that is not complete rebuilds and creates no group.
+//   - A complete copy of a shard that has not been bypassed has each change that a result has revealed.
 package directory
 
 import (
@@ -15,7 +17,6 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
@@ -43,7 +44,14 @@ type Directory struct {
 	// postponed is sorted by hash.
 	postponed []peer.LookupID
 	claims    map[arena.Cell]*claim // by group
-	witness   witnessState
+
+	results  resultQueue
+	sender   copySender
+	receiver copyReceiver
+	arbiter  arbiter
+	encoder  peer.Coder
+	// hasEndedInheritance is set until the rounds and the scan have followed the end of a wait for a copy.
+	hasEndedInheritance bool
 
 	sortedUsers map[*entryRecord][]view.MemberID
 	userBuffer  peer.MemberList
@@ -58,8 +66,10 @@ func New(host *node.Node) *Directory {
 		sortedUsers: make(map[*entryRecord][]view.MemberID),
 		claims:      make(map[arena.Cell]*claim),
 	}
-	d.witness.certificates, d.witness.received = make(map[int]*certificate), make(map[int]peer.GroupFilter)
-	d.witness.waiting = container.NewQueue[witnessedStep](host.Memory.HeapBytes)
+	d.results = resultQueue{links: host.Network, heapBytes: host.Memory.HeapBytes}
+	d.sender = copySender{Node: host, source: d, copies: make([]outgoingCopy, len(d.shards)), barriers: make([]barrier, len(d.shards))}
+	d.receiver = copyReceiver{Node: host, store: d, copies: make([]incomingCopy, len(d.shards)), queue: network.NewWaitQueue[uint16](host.Network)}
+	d.arbiter = arbiter{links: host.Network, bypassed: make(map[uint16]peer.CopyVersion)}
 	router := &host.Router
 	peer.Handle(router, d.handleLookup)
 	peer.Handle(router, d.handleBounce)
@@ -71,12 +81,17 @@ func New(host *node.Node) *Directory {
 	peer.Handle(router, d.handleReport)
 	peer.Handle(router, d.handleInquiry)
 	peer.Handle(router, d.handleClaim)
-	peer.Handle(router, d.handleCertificate)
-	peer.Handle(router, d.handleHandover)
+	peer.Handle(router, d.handleCopyRequest)
+	peer.Handle(router, d.receiver.handleCopyEnd)
+	peer.Handle(router, d.arbiter.handleBypass)
+	peer.Handle(router, d.arbiter.handleCopyCheck)
+	peer.Handle(router, d.handleEntryCopy)
+	peer.Handle(router, d.handleEntryUpdate)
+	peer.Handle(router, d.handleEntryRemoval)
 	return d
 }
 
-// CountEntries returns the number of entries.
+// CountEntries returns the number of entries, with the copied ones.
 func (d *Directory) CountEntries() (total int) {
 	for _, count := range d.stateCounts {
 		total += count
@@ -88,7 +103,7 @@ func (d *Directory) CountEntries() (total int) {
 func (d *Directory) CountRecovering() int {
 	count := d.CountEntries() - d.stateCounts[entryMastered]
 	for _, current := range d.rounds {
-		count += current.unservedCount
+		count += current.incompleteCount
 	}
 	return count
 }

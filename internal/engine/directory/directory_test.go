@@ -19,7 +19,7 @@ func TestDirectoryCreatesForwardsAndCommitsOnce(t *testing.T) {
 	if result := results.TakeMessages(t, 1)[0]; !result.IsPostponed {
 		t.Fatalf("an incomplete shard answered a commit with %+v", result)
 	}
-	tested.EndReports(peer.ReportEnd{RoundID: requests.TakeMessages(t, 1)[0].RoundID, IsFinal: true})
+	tested.EndReports(peer.ReportEnd{RoundID: requests.TakeMessages(t, 1)[0].RoundID})
 
 	key, _ := resource.AppendGroupKey(nil, nil, []byte("name"), resource.DefaultGroupDigits)
 	lookup := peer.Lookup{LookupID: peer.LookupID{Hash: resource.HashKey(key), Requester: host.Self}, Key: key}
@@ -49,7 +49,7 @@ func TestRepeatedAssignmentsQueueNoDuplicates(t *testing.T) {
 	assignments := nodetest.NewRecorder[peer.Assign](host)
 	requests, tested := nodetest.NewRecorder[peer.ReportRequest](host), New(host)
 	tested.ApplyView(&view.View{Shards: make([]view.Shard, 1)})
-	tested.EndReports(peer.ReportEnd{RoundID: requests.TakeMessages(t, 1)[0].RoundID, IsFinal: true})
+	tested.EndReports(peer.ReportEnd{RoundID: requests.TakeMessages(t, 1)[0].RoundID})
 	key, _ := resource.AppendGroupKey(nil, nil, []byte("name"), resource.DefaultGroupDigits)
 	groupCell, entry := tested.createEntry(resource.HashKey(key), key, entryOrphaned)
 	entry.users[0] = host.Self

@@ -50,6 +50,8 @@ const (
 	keepsValues
 	// isQueued is set while the group is in Directory.orphans, in any state.
 	isQueued
+	// isUnconfirmed is set on a copied entry until its master has reported it, or it has another.
+	isUnconfirmed
 )
 
 type usersRecord struct {
@@ -87,6 +89,14 @@ func (d *Directory) findEntry(reference peer.Reference, state entryState) (arena
 
 // findGeneration is findEntry for any state.
 func (d *Directory) findGeneration(reference peer.Reference) (arena.Cell, *entryRecord) {
+	if !d.getShard(reference.Hash).isOpen {
+		return 0, nil
+	}
+	return d.findAnyGeneration(reference)
+}
+
+// findAnyGeneration is findGeneration for any shard, also for a copy.
+func (d *Directory) findAnyGeneration(reference peer.Reference) (arena.Cell, *entryRecord) {
 	cell := d.Groups.FindWhere(reference.Hash, func(group *store.Group) bool {
 		if group.Entry == 0 {
 			return false
@@ -109,6 +119,7 @@ func (d *Directory) createEntry(hash uint32, key []byte, state entryState) (aren
 
 func (d *Directory) deleteEntry(groupCell arena.Cell) {
 	group, entry := d.Groups.Get(groupCell), d.getEntry(groupCell)
+	d.logRemoval(groupCell, 0)
 	d.setState(groupCell, entryMastered)
 	d.stateCounts[entryMastered]--
 	d.getShard(group.Hash).entryCount--
@@ -162,14 +173,13 @@ func (d *Directory) allocateGeneration() uint64 { return d.AdvanceClock(2) }
 
 // setMaster makes master, which may be zero, the group's master under a new generation, which it returns.
 func (d *Directory) setMaster(groupCell arena.Cell, master view.MemberID) uint64 {
-	if d.isCovered(master) {
-		d.recordCoveredGroup(d.Groups.Get(groupCell).Hash)
-	}
 	entry, generation := d.getEntry(groupCell), d.allocateGeneration()
-	if previous := entry.generation.Load(); generation <= previous {
+	previous := entry.generation.Load()
+	if generation <= previous {
 		panic(fmt.Sprintf("directory: generation %#x follows %#x", generation, previous))
 	}
-	entry.master = master
+	entry.master, entry.flags = master, entry.flags&^isUnconfirmed
 	entry.generation.Store(generation)
+	d.logChange(groupCell, previous, 0)
 	return generation
 }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
@@ -14,13 +15,16 @@ func (d *Directory) sendRetry(id peer.LookupID, reason peer.RetryReason) {
 
 func (d *Directory) sendUnmastered(id peer.LookupID, generation uint64) {
 	reference := peer.Reference{Hash: id.Hash, Generation: generation}
-	network.Send(d.Network, id.Requester, peer.Unmastered{Reference: reference, Token: id.Token})
+	sendResult(d, id, id.Requester, network.Reply, network.Immediate, peer.Unmastered{Reference: reference, Token: id.Token})
 }
 
 func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
 	shard := d.getShard(message.Hash)
 	groupCell, entry := d.findEntryByKey(message.Hash, message.Key)
 	switch {
+	case !d.canChange(message.Hash):
+		d.deferLookup(message.LookupID)
+		return
 	case shard.isComplete:
 	case d.GetDirectory(message.Hash) != d.Self:
 		d.sendRetry(message.LookupID, peer.RetryInTransition)
@@ -35,19 +39,20 @@ func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
 	if entry == nil && d.needsEntryForReplay(&message) {
 		groupCell, entry = d.createEntry(message.Hash, message.Key, entryPending)
 	}
+	if entry != nil {
+		d.dropUnreportedMaster(groupCell)
+	}
 	if entry != nil && (entry.master != message.Requester || !d.isServed(entry)) {
 		d.recoverOnDemand(groupCell)
 		entry = d.findEntryByCell(groupCell)
 	}
 	switch {
-	case entry == nil && !shard.mayHide(message.Hash):
+	case entry == nil && !shard.mayHide():
 		d.createGroupForLookup(&message)
 	case entry == nil, d.Network.IsDemoted(entry.master) && entry.master != message.Requester:
 		d.postponeLookup(message.LookupID)
 	case d.isServed(entry) && d.Network.HasCredit(entry.master, network.Notice):
-		d.addUser(entry, message.Requester)
-		entry.recordValueUse(&message)
-		network.Send(d.Network, entry.master, peer.Forward{Lookup: message, Generation: entry.generation.Load()})
+		d.forwardLookup(groupCell, &message)
 	case entry.flags&isUnmastered != 0 && entry.state != entryAssigned:
 		d.sendUnmastered(message.LookupID, entry.generation.Load())
 	case entry.state == entryAssigned, !shard.isComplete && !d.isServed(entry), d.Network.IsSilent(entry.master):
@@ -57,10 +62,28 @@ func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
 	}
 }
 
+// deferLookup has a lookup repeated for which the shard's backup has no room.
+func (d *Directory) deferLookup(id peer.LookupID) {
+	if d.Network.IsSilent(d.getBarrier(id.Hash).member) {
+		d.postponeLookup(id)
+	} else {
+		d.sendRetry(id, peer.RetryInTransition)
+	}
+}
+
+func (d *Directory) forwardLookup(groupCell arena.Cell, lookup *peer.Lookup) {
+	entry := d.getEntry(groupCell)
+	previousFlags := entry.flags
+	if entry.recordValueUse(lookup); d.addUser(entry, lookup.Requester) || entry.flags != previousFlags {
+		d.logUpdate(groupCell, lookup.Requester)
+	}
+	sendResult(d, lookup.LookupID, entry.master, network.Notice, network.Immediate, peer.Forward{Lookup: *lookup, Generation: entry.generation.Load()})
+}
+
 // needsEntryForReplay reports whether a successor looks up a group that only its predecessor may have had.
 func (d *Directory) needsEntryForReplay(lookup *peer.Lookup) bool {
 	shard := d.getShard(lookup.Hash)
-	return shard.isComplete && shard.mayHide(lookup.Hash) && d.FindPredecessor(lookup.Requester) != 0 &&
+	return shard.isComplete && shard.mayHide() && d.FindPredecessor(lookup.Requester) != 0 &&
 		d.Memory.CanAllocate(store.CountGroupCells(len(lookup.Key)), d.Memory.Rebuild)
 }
 
@@ -94,15 +117,6 @@ func (d *Directory) createGroupForLookup(lookup *peer.Lookup) {
 		}
 		master = d.Placement.ChooseFirstMaster(use, d.Now)
 	}
-	if d.isCovered(master) && !d.isWitnessed(lookup.Hash) {
-		if d.awaitWitness(lookup.Hash, witnessedStep{lookup: lookup.LookupID}) {
-			return
-		}
-		if master = d.Loads.ChooseTarget(placement.GoalBalance, 0, d.Self, d.Now); master == 0 || d.isCovered(master) {
-			d.postponeLookup(lookup.LookupID)
-			return
-		}
-	}
 	if !d.Network.HasCredit(master, network.Notice) {
 		d.sendRetry(lookup.LookupID, peer.RetryInTransition)
 	} else if !d.createGroup(lookup, master, network.Notice) {
@@ -121,7 +135,7 @@ func (d *Directory) createGroup(lookup *peer.Lookup, master view.MemberID, class
 	entry.flags, entry.users[0] = wasServed, lookup.Requester
 	entry.recordValueUse(lookup)
 	d.Loads.AddBytes(master, store.ToBytes(cellCount))
-	network.SendAs(d.Network, master, class, network.Immediate, peer.Create{Lookup: *lookup, Generation: d.setMaster(groupCell, master)})
+	sendResult(d, lookup.LookupID, master, class, network.Immediate, peer.Create{Lookup: *lookup, Generation: d.setMaster(groupCell, master)})
 	return true
 }
 
@@ -150,21 +164,21 @@ func (d *Directory) handleCommit(sender view.MemberID, message peer.Commit) {
 	switch groupCell, entry := d.findEntry(message.Reference, entryMastered); {
 	case message.ShardEpoch != d.GetShard(message.Hash).Epoch:
 		return
-	case !d.canDecideCommit(sender, d.getShard(message.Hash), entry):
+	case !d.canDecideCommit(sender, d.getShard(message.Hash), entry) || !d.canChange(message.Hash):
 		result.IsPostponed = true
 	case entry == nil:
-	case d.isCovered(sender) && !d.isCovered(entry.master) && !d.isWitnessed(message.Hash):
-		if d.awaitWitness(message.Hash, witnessedStep{commit: message, sender: sender}) {
-			return
-		}
 	default:
 		d.deleteClaim(groupCell)
 		result.NextGeneration = d.setMaster(groupCell, sender)
-		if message.IsUser {
-			d.addUser(entry, sender)
+		if message.IsUser && d.addUser(entry, sender) {
+			d.logUpdate(groupCell, sender)
 		}
 	}
-	network.Send(d.Network, sender, result)
+	if result.IsPostponed {
+		network.Send(d.Network, sender, result)
+	} else {
+		sendReply(d, message.Hash, sender, result)
+	}
 }
 
 // canDecideCommit reports false for a group of an incomplete shard whose master may yet report the generation before the commit.
@@ -179,21 +193,19 @@ func (d *Directory) canDecideCommit(sender view.MemberID, shard *shardState, ent
 // RouteQuery returns the master and generation for an operator's query, with
 // peer.QueryDone, or else the query's result. A move of a group that does not exist creates it.
 func (d *Directory) RouteQuery(query *peer.Query) (master view.MemberID, generation uint64, result peer.QueryResult) {
-	if !d.getShard(query.Hash).isOpen || !d.Network.HasCredit(query.Target, network.Reply) {
+	if !d.getShard(query.Hash).isOpen || !d.Network.HasCredit(query.Target, network.Reply) || query.Target != 0 && !d.canChange(query.Hash) {
 		return 0, 0, peer.QueryRetry
 	}
 	shard := d.getShard(query.Hash)
 	if groupCell, entry := d.findEntryByKey(query.Hash, query.Key); entry != nil {
+		d.dropUnreportedMaster(groupCell)
 		d.recoverOnDemand(groupCell)
-	} else if shard.mayHide(query.Hash) {
-		if missing := d.findMissingMember(shard.round); d.Network.IsDemoted(missing) && shard.isCertified() || shard.isComplete {
+	} else if shard.mayHide() {
+		if missing := d.findMissingMember(shard.round); d.Network.IsDemoted(missing) || shard.isComplete {
 			return missing, 0, peer.QueryDemoted
 		}
 		return 0, 0, peer.QueryRetry
 	} else {
-		if d.isCovered(query.Target) && !d.isWitnessed(query.Hash) {
-			return 0, 0, peer.QueryRetry
-		}
 		lookup := peer.Lookup{LookupID: peer.LookupID{Hash: query.Hash}, Key: query.Key}
 		lookup.DeclineCount = placement.MaxCreateAttempts
 		d.createGroup(&lookup, query.Target, network.Reply)

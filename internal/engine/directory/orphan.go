@@ -58,8 +58,8 @@ func (d *Directory) ContinueScan() {
 		}
 		if d.scan.passCount--; d.scan.passCount == 0 {
 			d.scan.isRecovering, d.scan.endedAt = false, d.Now
-			d.renewCertificates()
 		}
+		d.receiver.retry()
 		d.advanceRounds()
 	}
 }
@@ -67,13 +67,16 @@ func (d *Directory) ContinueScan() {
 func (d *Directory) visitEntry(groupCell arena.Cell) {
 	entry, hash := d.getEntry(groupCell), d.Groups.Get(groupCell).Hash
 	switch shard := d.getShard(hash); {
+	case !shard.isOpen && d.receiver.keepsEntries(d.GetShardIndex(hash)):
+		if entry.state != entryMastered {
+			d.retireEntry(groupCell)
+		}
 	case !shard.isOpen, !shard.isComplete && shard.round.token == 0 && entry.generation.Load() == 0:
 		d.deleteEntry(groupCell)
-	case !d.isServed(entry):
-		d.recordCoveredGroup(hash)
-		d.queueIfOrphaned(groupCell)
-	case d.isCovered(entry.master):
-		d.recordCoveredGroup(hash)
+	default:
+		if d.dropUnreportedMaster(groupCell); !d.isServed(entry) {
+			d.queueIfOrphaned(groupCell)
+		}
 	}
 }
 
@@ -96,11 +99,13 @@ func (d *Directory) isRetryDue() bool {
 func (d *Directory) RunHousekeeping() {
 	d.resumeAllLookups()
 	d.repeatOverflowedRounds()
+	d.receiver.retry()
+	d.sender.retry()
 	d.advanceRounds()
 	if d.placedCount = 0; d.orphans.Len() == 0 {
 		d.maxOrphanCount = 0
 	}
-	if (d.unmasteredCount > 0 && d.orphans.Len() == 0 || d.witness.needsRenewal()) && d.isRetryDue() {
+	if d.unmasteredCount > 0 && d.orphans.Len() == 0 && d.isRetryDue() {
 		d.requireScan()
 	}
 }

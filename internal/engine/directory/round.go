@@ -12,7 +12,8 @@ import (
 
 // A round collects the reports for the shards that one view has assigned to the node. Its reporters are the members at
 // its start, since a later joiner has known no earlier directory. It outlasts later views, and ends when each reporter has
-// finished or has been removed. So a failure delays a round only if that member has not finished yet.
+// finished or has been removed. So a failure delays a round only if that member has not finished yet. It sends its requests
+// once no shard waits for a copy, and omits the workers if all have been inherited.
 
 const (
 	// A request through a relay is repeated through another after relayTimeout, which doubles each time.
@@ -22,9 +23,8 @@ const (
 )
 
 type reporter struct {
-	id view.MemberID
-	// domain is the failure domain of a server that a certificate may not cover, until it has named its groups.
-	domain view.MemberID
+	id       view.MemberID
+	isWorker bool
 	// isRequested is set once a request is in the link to the member, and isRelayed once one has gone to a relay.
 	isRequested, isRelayed bool
 	// isFinished is also set for a member that has exited or has been removed.
@@ -42,20 +42,19 @@ type round struct {
 	isRepeated bool
 	// hasEnded is set once the attempt has all reports.
 	hasEnded bool
-	// acceptsCertificates is false if the node has skipped the view of shardEpoch, whose servers a certificate refers to.
-	acceptsCertificates bool
+	// omitsUsers is set if all shards are inherited.
+	omitsUsers bool
 
-	reporters    []reporter // by ID
-	missingCount int
+	reporters []reporter // by ID
+	// missingCount counts the reporters that have not finished, and missingServerCount the servers among them.
+	missingCount, missingServerCount int
 	// predecessors lists the members that have exited before they finished, until their removal.
 	predecessors []view.MemberID
-	// awaitedDomains counts the reporters with a domain. A removal does not lower it, since that server's groups stay unknown.
-	awaitedDomains map[view.MemberID]int
 
 	relayAttemptCount int
 	relayDeadline     time.Duration
-	// incompleteCount counts the shards that are not complete, and unservedCount those of them that are not certified.
-	incompleteCount, unservedCount int
+	// incompleteCount counts the shards that are not complete.
+	incompleteCount int
 }
 
 func (r *round) findReporter(id view.MemberID) *reporter {
@@ -66,9 +65,21 @@ func (r *round) findReporter(id view.MemberID) *reporter {
 	return &r.reporters[index]
 }
 
-// awaitsOnlyDomain reports whether all servers have named their groups, except those that a certificate from domain covers.
-func (r *round) awaitsOnlyDomain(domain view.MemberID) bool {
-	return len(r.awaitedDomains) == 0 || len(r.awaitedDomains) == 1 && r.awaitedDomains[domain] > 0
+func (r *round) finishReporter(finished *reporter) {
+	finished.isFinished = true
+	if r.missingCount--; !finished.isWorker {
+		r.missingServerCount--
+	}
+}
+
+// resetReporters makes each reporter missing.
+func (r *round) resetReporters() {
+	r.missingCount, r.missingServerCount = len(r.reporters), 0
+	for index, listed := range r.reporters {
+		if r.reporters[index] = (reporter{id: listed.id, isWorker: listed.isWorker, areGroupsKnown: listed.areGroupsKnown}); !listed.isWorker {
+			r.missingServerCount++
+		}
+	}
 }
 
 // findMissingMember returns a member whose report is missing, if possible a silent one, or zero.
@@ -99,21 +110,15 @@ func (d *Directory) startRounds(gainedIndexes []int) {
 }
 
 func (d *Directory) newRound(shardEpoch uint32) *round {
-	created := &round{shardEpoch: shardEpoch, acceptsCertificates: shardEpoch == d.View.Epoch, awaitedDomains: make(map[view.MemberID]int)}
-	for index, domain := range view.ComputeDomains(d.View.Members) {
-		server := &d.View.Members[index]
-		if server.IsDemoted() && server.DemotedEpoch < shardEpoch { // each certificate covers it
-			domain = 0
-		} else {
-			created.awaitedDomains[domain]++
-		}
-		created.reporters = append(created.reporters, reporter{id: server.ID, domain: domain})
+	created := &round{shardEpoch: shardEpoch}
+	for index := range d.View.Members {
+		created.reporters = append(created.reporters, reporter{id: d.View.Members[index].ID})
 	}
 	for worker := range d.View.Workers.All() {
-		created.reporters = append(created.reporters, reporter{id: worker.ID})
+		created.reporters = append(created.reporters, reporter{id: worker.ID, isWorker: true})
 	}
 	slices.SortFunc(created.reporters, func(a, b reporter) int { return cmp.Compare(a.id, b.id) })
-	created.missingCount = len(created.reporters)
+	created.resetReporters()
 	d.Cells.AddWork(len(created.reporters))
 	return created
 }
@@ -131,8 +136,7 @@ func (d *Directory) UpdateRounds() {
 func (d *Directory) dropExitedReporters(current *round) {
 	for index := range current.reporters {
 		if listed := &current.reporters[index]; !listed.isFinished && !d.MayBeRunning(listed.id) {
-			listed.isFinished = true
-			current.missingCount--
+			current.finishReporter(listed)
 			if !slices.Contains(current.predecessors, listed.id) {
 				current.predecessors = append(current.predecessors, listed.id)
 			}
@@ -158,13 +162,21 @@ func (d *Directory) hasDroppedOldEntries(current *round) bool {
 	if current.isRepeated {
 		return !d.IsScanning()
 	}
-	return !slices.ContainsFunc(current.shardIndexes, func(index int) bool { return d.shards[index].entryCount > 0 })
+	return !slices.ContainsFunc(current.shardIndexes, func(index int) bool {
+		return d.receiver.isInheriting(index) || d.shards[index].entryCount > 0 && !d.shards[index].isInherited
+	})
 }
 
 func (d *Directory) startAttempt(current *round) {
 	current.token, current.relayAttemptCount, current.relayDeadline = d.AllocateToken(), 0, d.Now+relayTimeout
+	current.omitsUsers = true
 	for _, index := range current.shardIndexes {
 		d.shards[index].isOpen, d.shards[index].hasOverflowed = true, false
+		current.omitsUsers = current.omitsUsers && d.shards[index].isInherited
+	}
+	if current.omitsUsers {
+		current.reporters = slices.DeleteFunc(current.reporters, func(listed reporter) bool { return listed.isWorker })
+		current.missingCount = current.missingServerCount
 	}
 }
 
@@ -178,10 +190,8 @@ func (d *Directory) repeatOverflowedRounds() {
 		if !current.hasEnded || current.incompleteCount == 0 {
 			continue
 		}
-		current.token, current.isRepeated, current.hasEnded, current.missingCount = 0, true, false, len(current.reporters)
-		for index, listed := range current.reporters {
-			current.reporters[index] = reporter{id: listed.id, areGroupsKnown: listed.areGroupsKnown}
-		}
+		current.token, current.isRepeated, current.hasEnded = 0, true, false
+		current.resetReporters()
 		d.dropExitedReporters(current)
 		d.requireScan()
 	}
@@ -207,7 +217,8 @@ func (d *Directory) requestReports(current *round) {
 			listed.isRequested, listed.isRelayed = receiver == listed.id, receiver != listed.id
 			d.Cells.AddWork(1)
 			network.Send(d.Network, receiver, peer.ReportRequest{
-				RoundID: peer.RoundID{Directory: d.Self, Reporter: listed.id, Token: current.token}, ShardEpoch: current.shardEpoch,
+				RoundID:    peer.RoundID{Directory: d.Self, Reporter: listed.id, Token: current.token},
+				ShardEpoch: current.shardEpoch, OmitsUsers: current.omitsUsers,
 			})
 		}
 	}
@@ -224,24 +235,24 @@ func (d *Directory) EndReports(message peer.ReportEnd) {
 	if source == nil || source.isFinished {
 		return
 	}
-	if source.domain != 0 {
-		if current.awaitedDomains[source.domain]--; current.awaitedDomains[source.domain] == 0 {
-			delete(current.awaitedDomains, source.domain)
-		}
-		source.domain = 0
-	}
-	if message.IsFinal {
-		source.isFinished, source.areGroupsKnown = true, source.areGroupsKnown || !source.hasOverflowed
-		current.missingCount--
+	source.areGroupsKnown = source.areGroupsKnown || !source.hasOverflowed
+	if current.finishReporter(source); !source.isWorker && d.awaitsOnlyDemotedServers(current) {
+		d.requireRecoveryScan() // for the inherited groups that nobody has reported
 	}
 	if d.updateShards(current); len(current.shardIndexes) == 0 {
 		d.rounds = slices.Delete(d.rounds, index, index+1)
 	}
 }
 
-// updateShards completes the shards of a round that have all reports, and resumes what has waited for that or for a certificate.
+func (d *Directory) awaitsOnlyDemotedServers(current *round) bool {
+	return current.missingServerCount <= len(d.Network.Demoted) && !slices.ContainsFunc(current.reporters, func(listed reporter) bool {
+		return !listed.isFinished && !listed.isWorker && !d.Network.IsDemoted(listed.id)
+	}) && slices.ContainsFunc(current.shardIndexes, func(index int) bool { return d.shards[index].isInherited })
+}
+
+// updateShards completes the shards of a round that have all reports, and resumes what has waited for that.
 func (d *Directory) updateShards(current *round) {
-	incompleteCount, unservedCount, hasCompleted := 0, 0, false
+	incompleteCount, hasCompleted := 0, false
 	for _, index := range current.shardIndexes {
 		shard := &d.shards[index]
 		if !shard.isComplete && current.missingCount == 0 && !current.hasEnded {
@@ -249,10 +260,8 @@ func (d *Directory) updateShards(current *round) {
 		}
 		switch {
 		case !shard.isComplete:
-			if incompleteCount++; !shard.isCertified() || shard.wasTooLarge {
-				unservedCount++
-			}
-		case len(current.predecessors) == 0:
+			incompleteCount++
+		case shard.isInherited && current.missingServerCount == 0, !shard.isInherited && len(current.predecessors) == 0:
 			*shard, hasCompleted = shardState{entryCount: shard.entryCount, isOpen: true, isComplete: true}, true
 		}
 	}
@@ -262,10 +271,8 @@ func (d *Directory) updateShards(current *round) {
 		if d.stateCounts[entryMastered] < d.CountEntries() || d.View.Epoch > current.shardEpoch { // a later view may have removed a master
 			d.requireRecoveryScan()
 		}
-	}
-	if hasCompleted || unservedCount < current.unservedCount {
-		d.witness.unvisitedCount = len(d.shards)
+		d.sender.retry()
 		d.resumeAllLookups()
 	}
-	current.incompleteCount, current.unservedCount, current.hasEnded = incompleteCount, unservedCount, current.missingCount == 0
+	current.incompleteCount, current.hasEnded = incompleteCount, current.missingCount == 0
 }

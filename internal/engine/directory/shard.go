@@ -4,48 +4,40 @@ import (
 	"fmt"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// This file rebuilds the entries of a shard that has changed hands from the members' reports, which round.go collects.
-// The shard serves what it can while reports are missing:
+// The new owner of a shard inherits its entries from the previous owner or backup, and then serves all of it. Masters drop
+// their unfinished copies when a shard moves, so a round among the servers follows, and what they do not report is rebuilt.
 //
-//   - A group whose master has reported it is served at once.
-//   - A group without an entry is created if a certificate shows that it has no locks; see witness.go.
-//   - A rebuild or a takeover needs all users, and so a complete shard.
+// Without a complete copy, the entries are rebuilt from the reports of all members. Meanwhile the shard serves only the
+// groups that a master has reported: any other may have locks, and any member may be a user.
 
 type shardState struct {
 	entryCount int32
-	// isOpen is set while the node owns the shard, and has no entry from an earlier assignment of it.
+	// isOpen is set while the node owns the shard, and has no entry that is not of this term or inherited.
 	isOpen bool
-	// isComplete is set while the shard is open and has the reports of all members that may be running.
+	// isComplete is set while the shard is open, and is inherited or has the reports of all members that may be running.
 	isComplete bool
 	// hasOverflowed is set if the running attempt of the round, and wasTooLarge if the last one, lacked memory for an entry.
 	hasOverflowed, wasTooLarge bool
+	// isInherited is set from the inheritance until the end of the round.
+	isInherited bool
 
-	// round is nil once no member's report is missing. The fields below apply only until then.
+	// round is nil once no member's report is missing.
 	round *round
-	// hasCertificate is set once hiddenGroups includes a certificate of the previous owner, which was in previousDomain.
-	hasCertificate bool
-	previousDomain view.MemberID
-	hiddenGroups   peer.GroupFilter
-}
-
-// isCertified reports whether each group that has locks has an entry, or is in hiddenGroups.
-func (s *shardState) isCertified() bool {
-	return s.round == nil || s.hasCertificate && s.round.awaitsOnlyDomain(s.previousDomain)
 }
 
 // mayHide reports whether a group without an entry may have locks.
-func (s *shardState) mayHide(hash uint32) bool {
-	return !s.isCertified() || s.hiddenGroups.Contains(hash)
-}
+func (s *shardState) mayHide() bool { return !s.isOpen || s.round != nil && !s.isInherited }
 
 // getPredecessors returns the members that have exited without a report. They count as users of each group.
 func (s *shardState) getPredecessors() []view.MemberID {
-	if s.round == nil {
+	if s.round == nil || s.isInherited {
 		return nil
 	}
 	return s.round.predecessors
@@ -53,62 +45,117 @@ func (s *shardState) getPredecessors() []view.MemberID {
 
 func (d *Directory) getShard(hash uint32) *shardState { return &d.shards[d.GetShardIndex(hash)] }
 
+func (d *Directory) countShardEntries(shardIndex int) int {
+	return int(d.shards[shardIndex].entryCount)
+}
+
+func (d *Directory) canExport(shardIndex int) bool {
+	return !d.shards[shardIndex].mayHide() || d.receiver.copies[shardIndex].phase == copyRetired
+}
+
 // ApplyView follows the node's move from the previous epoch, and starts the rounds of the shards that it has gained.
-// It returns, by shard, the certificates that the node must hand over to their new owners.
-func (d *Directory) ApplyView(previous *view.View) map[int]peer.Handover {
-	certificates := d.resetWitness(previous)
+func (d *Directory) ApplyView(previous *view.View) {
+	d.dropResults(previous)
 	var gainedIndexes []int
 	for index, shard := range d.View.Shards {
-		if shard != previous.Shards[index] {
-			if d.shards[index] = (shardState{entryCount: d.shards[index].entryCount}); shard.Owner == d.Self {
+		switch {
+		case shard != previous.Shards[index]:
+			wasComplete := !d.shards[index].mayHide()
+			d.shards[index] = shardState{entryCount: d.shards[index].entryCount}
+			d.sender.reset(index)
+			if d.receiver.startTerm(index, previous.GetBackup(index), wasComplete); shard.Owner == d.Self {
 				gainedIndexes = append(gainedIndexes, index)
 			}
+		case d.View.GetBackup(index) == previous.GetBackup(index):
+		case shard.Owner == d.Self:
+			d.sender.reset(index) // no later term inherits from the last pair
+		default:
+			d.receiver.startPair(index)
 		}
 	}
 	d.startRounds(gainedIndexes)
 	d.requireRecoveryScan()
+	d.receiver.retry()
+	d.RerouteResults()
 	d.UpdateRounds()
-	return certificates
+	d.resumeAllLookups()
 }
 
-// handleReport enters a group of an incomplete shard.
+func (d *Directory) endInheritance(shardIndex int, isComplete bool) {
+	shard := &d.shards[shardIndex]
+	shard.isOpen, shard.isComplete, shard.isInherited, d.hasEndedInheritance = isComplete, isComplete, isComplete, true
+}
+
+func (d *Directory) endCheck(shardIndex int, isValid bool) {
+	if d.sender.retry(); !isValid {
+		d.sender.decline(shardIndex)
+	}
+}
+
+// handleCopyRequest ignores a request of an earlier pair or term, since its sender will apply the same view.
+func (d *Directory) handleCopyRequest(sender view.MemberID, message peer.CopyRequest) {
+	index := int(message.ShardIndex) % len(d.shards)
+	switch shard, backup := d.View.Shards[index], d.View.GetBackup(index); {
+	case shard.Owner == d.Self && backup.Member == sender && backup.Epoch == message.Epoch:
+		d.sender.addRequest(index, sender, message.Token)
+	case shard != view.Shard{Owner: sender, Epoch: message.Epoch}:
+	case d.receiver.isRetired(index):
+		d.sender.addRequest(index, sender, message.Token)
+	default:
+		network.Send(d.Network, sender, peer.CopyEnd{ShardIndex: message.ShardIndex, Token: message.Token})
+	}
+}
+
+// DropRetiredCopies follows the first request for reports of a term, whose owner then needs no copy any more.
+func (d *Directory) DropRetiredCopies(shardIndexes []int) {
+	for _, index := range shardIndexes {
+		if d.receiver.isRetired(index) {
+			d.sender.reset(index)
+			d.receiver.resetCopy(index)
+		}
+	}
+}
+
+// handleReport enters or confirms a group of a shard that has a round.
 func (d *Directory) handleReport(sender view.MemberID, message peer.Report) {
 	shard := d.getShard(message.Hash)
-	if d.GetShard(message.Hash) != (view.Shard{Owner: d.Self, Epoch: message.ShardEpoch}) || shard.isComplete || !shard.isOpen {
+	if d.GetShard(message.Hash) != (view.Shard{Owner: d.Self, Epoch: message.ShardEpoch}) || shard.round == nil || !shard.isOpen {
 		return
 	}
-	source := shard.round.findReporter(sender)
-	if source == nil || source.isFinished {
-		return
+	switch source := shard.round.findReporter(sender); {
+	case source == nil || source.isFinished:
+	case shard.isInherited:
+		d.confirmEntry(sender, &message)
+	case !shard.isComplete:
+		d.enterReport(shard, source, &message)
 	}
+}
+
+func (d *Directory) enterReport(shard *shardState, source *reporter, message *peer.Report) {
 	// A copy that has since migrated may still be frozen on its source, and the entries of later generations exist.
 	isMaster := message.MasterGeneration != 0 && !source.areGroupsKnown && node.GetEpoch(message.MasterGeneration) < message.ShardEpoch
 	groupCell, entry := d.findEntryByKey(message.Hash, message.Key)
 	switch {
 	case entry != nil:
-	case !isMaster && (!message.IsUser || !shard.mayHide(message.Hash)):
+	case !isMaster && !message.IsUser:
 		return
 	case !d.Memory.CanAllocate(store.CountGroupCells(len(message.Key)), d.Memory.Records):
 		shard.hasOverflowed, source.hasOverflowed = true, true
-		shard.hiddenGroups.Add(message.Hash)
 		return
 	default:
 		groupCell, entry = d.createEntry(message.Hash, message.Key, entryPending)
-		if !isMaster || d.isCovered(sender) {
-			d.recordCoveredGroup(message.Hash)
-		}
 	}
 	if message.IsUser {
-		d.addUser(entry, sender)
+		d.addUser(entry, source.id)
 	}
-	if !isMaster || entry.master == sender {
+	if !isMaster || entry.master == source.id {
 		return
 	}
 	if entry.master != 0 {
-		panic(fmt.Sprintf("directory: members %d and %d both master group %q", entry.master, sender, message.Key))
+		panic(fmt.Sprintf("directory: members %d and %d both master group %q", entry.master, source.id, message.Key))
 	}
 	d.setState(groupCell, entryMastered)
-	entry.master = sender
+	entry.master = source.id
 	entry.generation.Store(message.MasterGeneration)
 	if message.KeepsValues {
 		entry.flags |= keepsValues
@@ -116,14 +163,34 @@ func (d *Directory) handleReport(sender view.MemberID, message peer.Report) {
 	d.resumeLookups(message.Hash)
 }
 
-// handleHandover adds to what the new directory of a shard must not create. A certified shard has all that it needs.
-func (d *Directory) handleHandover(_ view.MemberID, message peer.Handover) {
-	index := int(message.ShardIndex) % len(d.shards)
-	shard := &d.shards[index]
-	if d.View.Shards[index] != (view.Shard{Owner: d.Self, Epoch: message.Epoch}) || shard.isCertified() {
+// confirmEntry applies a master's report to an inherited entry. The source of a migration keeps a copy with value blocks
+// if the target has not learned of its commit, and that copy then replaces the target's.
+func (d *Directory) confirmEntry(sender view.MemberID, message *peer.Report) {
+	groupCell, entry := d.findEntryByKey(message.Hash, message.Key)
+	if entry == nil || entry.flags&isUnconfirmed == 0 || entry.state != entryMastered || message.MasterGeneration == 0 {
 		return
 	}
-	if shard.hiddenGroups.Unite(message.Groups); message.IsCertified && shard.round.acceptsCertificates {
-		shard.hasCertificate, shard.previousDomain = true, message.Domain
+	switch generation := entry.generation.Load(); {
+	case generation == message.MasterGeneration && entry.master == sender:
+		entry.flags &^= isUnconfirmed
+	case generation > message.MasterGeneration && message.KeepsValues && entry.flags&keepsValues != 0:
+		entry.master, entry.flags = sender, entry.flags&^isUnconfirmed
+		entry.generation.Store(message.MasterGeneration)
+		d.logChange(groupCell, generation, 0)
 	}
+}
+
+// dropUnreportedMaster makes an inherited group an orphan if its master has finished its reports without it.
+// One with value blocks waits for all servers, since any of them may have the copy.
+func (d *Directory) dropUnreportedMaster(groupCell arena.Cell) {
+	entry := d.getEntry(groupCell)
+	if entry.flags&isUnconfirmed == 0 {
+		return
+	}
+	if current := d.getShard(d.Groups.Get(groupCell).Hash).round; current != nil && current.missingServerCount > 0 {
+		if master := current.findReporter(entry.master); master == nil || !master.isFinished || entry.flags&keepsValues != 0 {
+			return
+		}
+	}
+	entry.master, entry.flags = 0, entry.flags&^isUnconfirmed
 }

@@ -23,21 +23,29 @@ type claim struct {
 // handleClaim is a compare-and-swap on the generation. Without memory for the bound, the entry claims everything.
 func (d *Directory) handleClaim(sender view.MemberID, message peer.Claim) {
 	groupCell, entry := d.findEntry(message.Reference, entryMastered)
-	if entry == nil || !d.getShard(message.Hash).isOpen {
+	if entry == nil || !d.canChange(message.Hash) {
 		return
 	}
 	d.deleteClaim(groupCell)
 	if message.KeepsValues {
 		entry.flags |= keepsValues
-	} else if message.Slots != peer.AllSlots() && !d.Memory.IsUnderPressure() {
-		d.claims[groupCell] = &claim{slots: message.Slots}
-		*d.Memory.HeapBytes += claimCost
+	} else if message.Slots != peer.AllSlots() {
+		d.storeClaim(groupCell, message.Slots)
 	}
+	d.logUpdate(groupCell, 0)
 	timing := network.Lazy
 	if message.IsAwaited {
 		timing = network.Immediate
 	}
-	network.SendAs(d.Network, sender, network.Reply, timing, peer.Claimed{Reference: message.Reference, Token: message.Token})
+	sendResult(d, peer.LookupID{Hash: message.Hash}, sender, network.Reply, timing, peer.Claimed{Reference: message.Reference, Token: message.Token})
+}
+
+// storeClaim takes a group without a claim, and does nothing while memory is short.
+func (d *Directory) storeClaim(groupCell arena.Cell, slots peer.Slots) {
+	if !d.Memory.IsUnderPressure() {
+		d.claims[groupCell] = &claim{slots: slots}
+		*d.Memory.HeapBytes += claimCost
+	}
 }
 
 func (d *Directory) deleteClaim(groupCell arena.Cell) {
@@ -61,6 +69,10 @@ func (d *Directory) takeOver(groupCell arena.Cell) {
 		!d.getShard(hash).isComplete || !d.Network.HasCredit(entry.master, network.Reply) {
 		return
 	}
+	// Superseded is not held, since the master takes any later frame as a sign that it knows all takeovers. It must not pass a Create.
+	if d.results.hasResult(d.getBarrier(hash).member, entry.master, hash) {
+		return
+	}
 	bound, users := d.claims[groupCell], d.listUsers(groupCell)
 	for index := range users.Len() {
 		if user := users.Get(index); d.Network.IsDemoted(user) && (user != entry.master || bound == nil) {
@@ -82,10 +94,10 @@ func (d *Directory) takeOver(groupCell arena.Cell) {
 func (d *Directory) handleInquiry(sender view.MemberID, message peer.Inquiry) {
 	shard := d.getShard(message.Hash)
 	switch groupCell, entry := d.findGeneration(message.Reference); {
-	case !shard.isOpen:
+	case !shard.isOpen || !d.canChange(message.Hash):
 	case entry != nil:
 		d.recoverOnDemand(groupCell)
-	case !shard.mayHide(message.Hash):
-		network.Send(d.Network, sender, peer.NotMaster(message))
+	case !shard.mayHide():
+		sendReply(d, message.Hash, sender, peer.NotMaster(message))
 	}
 }

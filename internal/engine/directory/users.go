@@ -35,15 +35,16 @@ func (d *Directory) eachSlot(entry *entryRecord) iter.Seq[*view.MemberID] {
 	}
 }
 
-func (d *Directory) addUser(entry *entryRecord, user view.MemberID) {
+// addUser reports false if the entry lists the user already.
+func (d *Directory) addUser(entry *entryRecord, user view.MemberID) (isAdded bool) {
 	if _, isListed := slices.BinarySearch(d.getSortedUsers(entry), user); isListed {
-		return
+		return false
 	}
 	var free *view.MemberID
 	slotCount := 0
 	for slot := range d.eachSlot(entry) {
 		if slotCount++; *slot == user {
-			return
+			return false
 		}
 		if free == nil && !d.IsAlive(*slot) {
 			free = slot
@@ -63,6 +64,7 @@ func (d *Directory) addUser(entry *entryRecord, user view.MemberID) {
 		record := d.getUsers(cell)
 		record.users[0], record.next, entry.moreUsers = user, entry.moreUsers, cell
 	}
+	return true
 }
 
 // listUsers returns a group's live users. The next call overwrites the result.
@@ -96,17 +98,25 @@ func (d *Directory) listUsers(groupCell arena.Cell) peer.MemberList {
 }
 
 func (d *Directory) handleForget(sender view.MemberID, message peer.Forget) {
+	if !d.getShard(message.Hash).isOpen {
+		return
+	}
 	for cell := d.Groups.GetFirst(message.Hash); cell != 0; cell = d.Groups.GetNext(cell) {
 		entry := d.findEntryByCell(cell)
 		if entry == nil || entry.state != entryMastered || d.Groups.Get(cell).Hash != message.Hash ||
 			message.Generation != peer.AnyGeneration && message.Generation != entry.generation.Load() {
 			continue
 		}
-		for slot := range d.eachSlot(entry) {
-			if *slot == sender {
-				*slot = 0
-			}
-		}
-		d.removeSortedUser(entry, sender)
+		d.removeUser(entry, sender)
+		d.logRemoval(cell, sender)
 	}
+}
+
+func (d *Directory) removeUser(entry *entryRecord, user view.MemberID) {
+	for slot := range d.eachSlot(entry) {
+		if *slot == user {
+			*slot = 0
+		}
+	}
+	d.removeSortedUser(entry, user)
 }

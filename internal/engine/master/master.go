@@ -114,9 +114,7 @@ func New(host *node.Node) (*Master, error) {
 	}
 	m.claims.unsent = network.NewWaitQueue[arena.Cell](host.Network)
 	m.claims.byCopy, m.claims.awaited = make(map[arena.Cell]*claim), container.NewQueue[arena.Cell](host.Memory.HeapBytes)
-	m.superseded = supersededState{
-		doubts: make(map[int]doubt), droppedAtView: make(map[int]peer.GroupFilter), abandoned: make(map[int]peer.GroupFilter),
-	}
+	m.superseded = supersededState{doubts: make(map[int]doubt)}
 	table, err := locktable.New(host.Cells, (*tableListener)(m))
 	if err != nil {
 		return nil, err

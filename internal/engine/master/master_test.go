@@ -8,6 +8,21 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
+func TestCommitOfDiscardedCopyIsReturned(t *testing.T) {
+	host := nodetest.NewNode(t)
+	results := nodetest.NewRecorder[peer.AssignResult](host)
+	tested, err := New(host)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer tested.Close()
+	nodetest.SendMessage(host, peer.CommitResult{Reference: peer.Reference{Hash: 7, Generation: 3}, ShardEpoch: 1})
+	nodetest.SendMessage(host, peer.CommitResult{Reference: peer.Reference{Hash: 7, Generation: 3}, ShardEpoch: 1, NextGeneration: 5})
+	if result := results.TakeMessages(t, 1)[0]; result.Reference != (peer.Reference{Hash: 7, Generation: 5}) || result.Outcome == peer.AssignRebuilt {
+		t.Errorf("the master has answered with %+v, expected it to give up generation 5", result)
+	}
+}
+
 func TestMasterQueuesAConflictAndGrantsItAfterTheRelease(t *testing.T) {
 	host := nodetest.NewNode(t)
 	answers, grants := nodetest.NewRecorder[peer.Answer](host), nodetest.NewRecorder[peer.Granted](host)

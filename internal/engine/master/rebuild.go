@@ -120,11 +120,7 @@ func (m *Master) stopImport(current *transition) {
 // abandonRebuild has the directory assign the group again.
 func (m *Master) abandonRebuild(current *transition, outcome peer.AssignOutcome) {
 	reference := m.GetReference(m.GetCopy(current.cell))
-	if current.rebuild.isPartial {
-		m.dropCopy(current.cell, m.superseded.abandoned)
-	} else {
-		m.deleteCopy(current.cell)
-	}
+	m.deleteCopy(current.cell)
 	network.Send(m.Network, m.GetDirectory(reference.Hash), peer.AssignResult{Reference: reference, Outcome: outcome})
 }
 

@@ -13,9 +13,6 @@ import (
 type supersededState struct {
 	// doubts has the shards that have moved before the node knew all takeovers of their last directory.
 	doubts map[int]doubt
-	// Nobody may report these groups, by shard, since the node has dropped a copy without the directory's
-	// knowledge: since the last move of the shard, or as a partial copy at any time.
-	droppedAtView, abandoned map[int]peer.GroupFilter
 }
 
 type doubt struct {
@@ -65,31 +62,14 @@ func (m *Master) PrepareView(next *view.View) {
 		if shard == next.Shards[index] {
 			continue
 		}
-		delete(m.superseded.droppedAtView, index)
-		if m.ResolveDoubt(index); !m.KnowsTakeoversOf(shard.Owner, next) {
+		// The owner of a skipped term may have inherited the shard, and have taken groups over without the node's report.
+		mayHaveSkippedTerm := next.GetBackup(index).PreviousEpoch > m.View.Epoch
+		if m.ResolveDoubt(index); mayHaveSkippedTerm && m.IsDemotedBefore(next) {
+			m.superseded.doubts[index] = doubt{discardedEpoch: next.Epoch}
+		} else if !m.KnowsTakeoversOf(shard.Owner, next) {
 			m.superseded.doubts[index] = doubt{m.superseded.doubts[index].discardedEpoch, next.Epoch, shard.Owner}
 		}
 	}
-}
-
-// dropCopy is deleteCopy for a copy that may be its group's only one.
-func (m *Master) dropCopy(cell arena.Cell, dropped map[int]peer.GroupFilter) {
-	m.addDroppedGroup(cell, dropped)
-	m.deleteCopy(cell)
-}
-
-func (m *Master) addDroppedGroup(cell arena.Cell, dropped map[int]peer.GroupFilter) {
-	hash := m.GetReference(m.GetCopy(cell)).Hash
-	groups := dropped[m.GetShardIndex(hash)]
-	groups.Add(hash)
-	dropped[m.GetShardIndex(hash)] = groups
-}
-
-// GetDroppedGroups returns the groups of a shard that may have locks although no node has a copy.
-func (m *Master) GetDroppedGroups(shardIndex int) peer.GroupFilter {
-	groups := m.superseded.abandoned[shardIndex]
-	groups.Unite(m.superseded.droppedAtView[shardIndex])
-	return groups
 }
 
 // PrepareReport returns the generation under which a new directory must list the node as the master of a copy, which
@@ -108,7 +88,7 @@ func (m *Master) PrepareReport(cell arena.Cell) (generation uint64, mayHaveValue
 	}
 	if node.GetEpoch(reference.Generation) < m.superseded.doubts[m.GetShardIndex(reference.Hash)].discardedEpoch {
 		m.abortAnyMigration(cell)
-		m.dropCopy(cell, m.superseded.droppedAtView)
+		m.deleteCopy(cell)
 		return 0, false
 	}
 	return reference.Generation, current != nil && current.requestsValues

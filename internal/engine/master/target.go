@@ -80,10 +80,17 @@ func (m *Master) sendCommit(current *transition) {
 	network.Send(m.Network, m.GetDirectory(commit.Hash), commit)
 }
 
-func (m *Master) handleCommitResult(_ view.MemberID, message peer.CommitResult) {
+func (m *Master) handleCommitResult(directory view.MemberID, message peer.CommitResult) {
 	current := m.findTransition(message.Reference, committing, Frozen)
-	if current == nil || !current.isCommitSent || message.ShardEpoch != m.GetShard(message.Hash).Epoch {
+	if message.ShardEpoch != m.GetShard(message.Hash).Epoch {
 		return // the shard has moved
+	}
+	if current == nil || !current.isCommitSent {
+		if next := (peer.Reference{Hash: message.Hash, Generation: message.NextGeneration}); next.Generation != 0 {
+			// The copy has been discarded as one that an earlier directory may have taken over.
+			network.Send(m.Network, directory, peer.AssignResult{Reference: next, Outcome: peer.AssignUnbalanced})
+		}
+		return
 	}
 	switch isCommitted := message.NextGeneration != 0; {
 	case message.IsPostponed, !isCommitted && m.canOutlastDirectory(current) && current.outgoing.mayBeActivated:

@@ -130,12 +130,11 @@ func (m *Master) applyMembers(previousEpoch uint32, hasRemoved bool) {
 		switch {
 		case hasShardMoved && m.canOutlastDirectory(current):
 			current.outgoing.isUnreported, current.mustRecommit = true, current.mustRecommit || current.isCommitSent
-			m.addDroppedGroup(current.cell, m.superseded.droppedAtView) // its report may come late
 			m.abortMigration(current)
 		case hasShardMoved && groupCopy.State != Active, current.isUnreported() && !m.MayBeRunning(current.peer):
 			// The old directory may or may not have committed another copy.
 			// If no copy is active, the new one has the group rebuilt.
-			m.dropCopy(current.cell, m.superseded.droppedAtView)
+			m.deleteCopy(current.cell)
 		case current.rebuild != nil:
 			m.removeDeadUsers(current)
 		case m.MayBeRunning(current.peer):

@@ -38,7 +38,7 @@ var classes = func() (classes [peer.TypeCount]Class) {
 		Bulk: {
 			peer.TypeEntries, peer.TypeSealCopy, peer.TypeCollect, peer.TypeKeyRequest, peer.TypeCollectEnd,
 			peer.TypeReport, peer.TypeForget, peer.TypeDescribe, peer.TypeProbeWaiter, peer.TypeProbeHolder,
-			peer.TypeCertificate, peer.TypeHandover,
+			peer.TypeCopyRequest, peer.TypeCopyCheck, peer.TypeEntryCopy, peer.TypeEntryRemoval,
 		},
 	} {
 		for _, messageType := range types {

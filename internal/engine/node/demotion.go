@@ -20,6 +20,11 @@ func computeServiceEpoch(member *view.Member) uint32 {
 	return member.PromotedEpoch
 }
 
+// IsDemotedBefore reports whether next, or a view between the node's and next, has the node as demoted.
+func (n *Node) IsDemotedBefore(next *view.View) bool {
+	return computeServiceEpoch(next.FindMember(n.Self)) > n.View.Epoch
+}
+
 // KnowsTakeoversOf reports whether the node, which is about to apply next, has learned
 // of each of its groups that a directory has taken over.
 func (n *Node) KnowsTakeoversOf(directory view.MemberID, next *view.View) bool {

@@ -29,7 +29,7 @@ type Config struct {
 	DeadlockTimeout time.Duration
 	Policy          placement.Options
 	// AllowsDemotion must be set on all members if a view may ever demote one. Without it the node
-	// needs no service lease, witness or claim, which keeps their messages out of tests of other rules.
+	// needs no service lease or claim, which keeps their messages out of tests of other rules.
 	AllowsDemotion bool
 	// SliceLength is the work of one background step, in units of about one cache miss. Zero
 	// selects the default. A simulation shortens it, so that other events interrupt small tasks too.

@@ -39,7 +39,7 @@ func (s *Service) handleQuery(_ view.MemberID, message peer.Query) {
 	case !s.Network.HasCredit(master, network.Notice):
 		s.endQuery(message.QueryID, peer.QueryRetry)
 	default:
-		network.Send(s.Network, master, peer.QueryMaster{Query: message, Generation: generation})
+		s.directory.ForwardQuery(master, peer.QueryMaster{Query: message, Generation: generation})
 	}
 }
 

@@ -75,12 +75,13 @@ func (r *Rebalancer) canAwaitSilentMembers() bool {
 // CanHandOver reports whether HandOver has work.
 func (r *Rebalancer) CanHandOver() bool { return r.handover.isScanning && r.hasMigrationCapacity() }
 
-// mustHandOver also holds for a group of the node's own shards while a worker is demoted. Without its directory entry, its
-// rebuild would need the reports of all workers, and the replay would wait for that one's fence.
+// mustHandOver also holds for a group of an own shard without a backup, while a worker is demoted. Without its directory
+// entry, its rebuild would need the reports of all workers, and the replay would wait for that one's fence.
 func (r *Rebalancer) mustHandOver(cell arena.Cell) bool {
 	groupCopy := r.master.GetCopy(cell)
-	return r.master.HasUniqueState(cell) ||
-		r.Network.HasDemotedWorkers() && groupCopy.CellCount > 0 && r.GetDirectory(r.master.GetReference(groupCopy).Hash) == r.Self
+	index := r.GetShardIndex(r.master.GetReference(groupCopy).Hash)
+	return r.master.HasUniqueState(cell) || r.Network.HasDemotedWorkers() && groupCopy.CellCount > 0 &&
+		r.View.Shards[index].Owner == r.Self && r.View.GetBackup(index).Member == 0
 }
 
 // HandOver visits groups while the work budget lasts.

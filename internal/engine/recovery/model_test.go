@@ -8,10 +8,10 @@ import (
 	"testing"
 )
 
-// This file is an explicit-state model of the rounds: one group with one exclusive lock, its shard, and four servers,
-// of which 0 and 1 share a rack. A node applies views late and may skip them, and a demoted node keeps running.
-// Two nodes interact atomically, and only while they have the same view. A message that is lost or late is an
-// interaction that does not happen. Package sim checks the engine itself, with messages in transit.
+// This file is an explicit-state model of shard backups and rounds: one group with one exclusive lock, its shard, and four
+// servers. A node applies views late and may skip them, and a demoted node keeps running. A directory's result is held, is in
+// transit or is lost. In all other steps two nodes interact atomically, and only while they have the same view, so a message that
+// is lost or late is a step that does not happen. Package sim checks the engine itself, with all messages in transit.
 
 const (
 	modelNodeCount         = 4
@@ -19,10 +19,10 @@ const (
 	noNode                 = -1
 )
 
-var maxGenerationCount = flag.Int("generation-count", defaultGenerationCount,
-	"the most creations, rebuilds and migrations in one execution of the model; above the default, the large scenarios run too")
-
-var modelRacks = [modelNodeCount]int{0, 0, 1, 2}
+var (
+	maxGenerationCount = flag.Int("generation-count", defaultGenerationCount, "the most creations, rebuilds and migrations in one execution of the model")
+	hasLargeScenarios  = flag.Bool("large", false, "also search the scenarios with millions of states")
+)
 
 type nodeSet uint8
 
@@ -32,22 +32,28 @@ func (s nodeSet) contains(index int8) bool { return index >= 0 && s>>index&1 != 
 type rule string
 
 const (
-	ruleRebuildNeedsAllReports    rule = "a rebuild needs the reports of all members"
-	ruleCreationNeedsCertificate  rule = "a creation in an incomplete shard needs a certificate"
-	ruleUncoveredServersReport    rule = "a certificate needs the reports of the servers that it does not cover"
-	ruleRemovalIsNoReport         rule = "a removal does not replace such a report"
-	ruleCertificateIsRecent       rule = "a certificate is of the epoch before the move"
-	ruleWitnessPrecedesMastership rule = "a covered server masters only what the witness knows"
-	ruleCertificateListsDemoted   rule = "a certificate lists the groups of demoted masters"
-	ruleCertificateListsHidden    rule = "the certificate of an incomplete shard lists its hidden groups"
-	ruleDroppedCopyIsHidden       rule = "a discarded copy is named in the handover"
-	ruleDoubtfulCopyIsDiscarded   rule = "a copy that may have been taken over is not reported"
-	ruleCommitNeedsSourceReport   rule = "a migration needs the end of its source's reports"
+	ruleRebuildNeedsAllReports  rule = "without a copy, a rebuild needs the reports of all members"
+	ruleCreationNeedsAllReports rule = "without a copy, a creation needs the reports of all members"
+	ruleCommitNeedsSourceReport rule = "without a copy, a migration needs the end of its source's reports"
+	ruleDoubtfulCopyIsDiscarded rule = "a copy that may have been taken over is not reported"
+	ruleSkippedTermIsDoubted    rule = "a demoted master doubts the directories of skipped views"
+	ruleLookupIsHeld            rule = "a lookup's result waits for the backup"
+	ruleClaimIsHeld             rule = "a claim's result waits for the backup"
+	ruleLateBackupConfirmsNone  rule = "a backup in a later term confirms nothing"
+	ruleSourceIsComplete        rule = "only a complete copy is inherited"
+	ruleSourceIsOfLastPair      rule = "only a copy of the last pair is inherited"
+	ruleArbiterIsAsked          rule = "a backup asks the arbiter before its copy is inherited"
+	ruleLateArbiterConfirmsNone rule = "an arbiter in a later term confirms nothing"
+	ruleMasterRejectsOldTerm    rule = "a master rejects the results of an earlier term"
+	ruleUnreportedCopyIsRebuilt rule = "an inherited group that its master does not report is rebuilt"
 )
 
 type modelView struct {
-	owner, shardEpoch            int8
-	demoted, wasDemoted, removed nodeSet
+	owner, shardEpoch int8
+	// The owner and the backup have been a pair since pairEpoch. The last pair of the previous term has previousEpoch.
+	backup, pairEpoch, previousEpoch int8
+	arbiter, previousArbiter         int8
+	demoted, wasDemoted, removed     nodeSet
 }
 
 type copyState uint8
@@ -59,21 +65,64 @@ const (
 	copyIncoming
 )
 
-type certificateState uint8
+type modelEntry struct {
+	exists, isUnconfirmed bool
+	// isNarrow says that the master's own clients hold nothing.
+	isNarrow           bool
+	master, generation int8
+	users              nodeSet
+}
+
+var noEntry = modelEntry{master: noNode}
+
+type shardPhase uint8
 
 const (
-	certificateNone certificateState = iota
-	certificateOmitsGroup
-	certificateListsGroup
+	shardNone      shardPhase = iota
+	shardAwaited              // the owner waits for a copy
+	shardReported             // the owner rebuilds the entry from reports
+	shardInherited            // the owner has got a copy
+	shardBackedUp             // the backup has a complete copy
+	shardUnchecked            // the last backup has yet to ask its arbiter
+	shardRetired              // a node of the last pair keeps its copy for the next owner
 )
 
 type modelDirectory struct {
-	hasEntry           bool
-	master, generation int8
-	// missing has the members that have not reported, and uncovered those whose reports a certificate needs.
-	users, missing, uncovered nodeSet
-	isCertified, isHidden     bool
-	issued                    certificateState
+	modelEntry
+	phase   shardPhase
+	missing nodeSet
+	// hasTwoMasters is set if a node has reported an active copy beside a later one.
+	hasTwoMasters bool
+	// hasCompleteBackup is set on the owner once it has ended the backup's refill.
+	hasCompleteBackup bool
+	// isRenewed is set on the owner once it has bypassed the backup, and on the backup once that has caught up.
+	isRenewed bool
+}
+
+func (d *modelDirectory) isOpen() bool { return d.phase == shardReported || d.phase == shardInherited }
+
+func (d *modelDirectory) isComplete() bool {
+	return d.phase == shardInherited || d.phase == shardReported && d.missing == 0
+}
+
+type resultKind uint8
+
+const (
+	resultNone resultKind = iota
+	resultCreate
+	resultForward
+	resultCommit
+	resultAssign
+	resultClaimed
+)
+
+// modelResult is the last result of a directory. Once it is released, it outlasts its sender.
+type modelResult struct {
+	kind                             resultKind
+	isHeld                           bool
+	shardEpoch, receiver, generation int8
+	// users has the requester of a lookup, or the nodes that a rebuild asks.
+	users nodeSet
 }
 
 type modelNode struct {
@@ -82,195 +131,286 @@ type modelNode struct {
 	followedGeneration int8
 	holdsLock          bool
 
-	state                  copyState
-	generation, holder     int8
-	isDoubtful, hasDropped bool
+	state                copyState
+	generation, holder   int8
+	isDoubtful, isNarrow bool
 
-	received, handover certificateState
-	directory          modelDirectory
+	directory modelDirectory
+	// bypassedPair is one more than the pairEpoch of the last bypass that the node has recorded as an arbiter.
+	bypassedPair int8
 }
 
 type modelState struct {
 	committedEpoch, lastGeneration int8
-	nodes                          [modelNodeCount]modelNode
+	// lastActiveGeneration is the latest that a migration has activated.
+	lastActiveGeneration int8
+	nodes                [modelNodeCount]modelNode
+	results              [modelNodeCount]modelResult
 }
 
 type model struct {
 	views       []modelView
 	omittedRule rule
-	// The counters show that a search has reached the service of incomplete shards.
-	earlyLookupCount, earlyCreationCount int
+	// earlyCount counts the results of shards that lack reports.
+	earlyCount int
 }
 
 func (m *model) obeys(checked rule) bool { return m.omittedRule != checked }
 
-// isCovered reports whether the certificates of current list the groups that a node masters.
-func (m *model) isCovered(current modelView, index int8) bool {
-	return modelRacks[index] == modelRacks[current.owner] || current.demoted.contains(index)
-}
+func (m *model) getView(s *modelState, index int8) modelView { return m.views[s.nodes[index].epoch] }
 
-func findWitness(current modelView) int8 {
-	for offset := range int8(modelNodeCount) {
-		index := (current.owner + offset) % modelNodeCount
-		if modelRacks[index] != modelRacks[current.owner] && !(current.demoted | current.removed).contains(index) {
-			return index
-		}
-	}
-	return noNode
+func (m *model) isAlive(s *modelState, index int8) bool {
+	return index != noNode && !m.views[s.committedEpoch].removed.contains(index)
 }
 
 func (m *model) canInteract(s *modelState, first, second int8) bool {
-	return second != noNode && !m.views[s.committedEpoch].removed.contains(second) && s.nodes[first].epoch == s.nodes[second].epoch
+	return m.isAlive(s, second) && s.nodes[first].epoch == s.nodes[second].epoch
 }
 
-func (n *modelNode) deleteCopy() { n.state, n.generation, n.holder = copyNone, 0, noNode }
+func (n *modelNode) deleteCopy() {
+	n.state, n.generation, n.holder, n.isDoubtful, n.isNarrow = copyNone, 0, noNode, false, false
+}
+
+func (n *modelNode) activateCopy(generation, holder int8) {
+	n.state, n.generation, n.holder, n.isDoubtful, n.isNarrow = copyActive, generation, holder, false, false
+}
 
 func (m *model) applyView(s *modelState, index, epoch int8) {
-	n, previous, next := &s.nodes[index], m.views[s.nodes[index].epoch], m.views[epoch]
-	isConsecutive := next.shardEpoch == n.epoch+1 || !m.obeys(ruleCertificateIsRecent)
-	if next.shardEpoch != previous.shardEpoch {
-		n.handover, n.hasDropped = certificateNone, false
-		if isConsecutive {
-			n.handover = max(n.received, n.directory.issued)
-		}
-		n.isDoubtful = n.state == copyActive && (n.isDoubtful || next.wasDemoted.contains(index) && previous.owner != index)
+	n, previous, next := &s.nodes[index], m.getView(s, index), m.views[epoch]
+	d, result := &n.directory, &s.results[index]
+	switch {
+	case next.shardEpoch != previous.shardEpoch:
+		isLastPair := next.previousEpoch == previous.pairEpoch
+		knowsTakeovers := previous.owner == index && (isLastPair || !m.obeys(ruleSkippedTermIsDoubted))
+		n.isDoubtful = n.state == copyActive && (n.isDoubtful || next.wasDemoted.contains(index) && !knowsTakeovers)
 		if n.state == copyFrozen || n.state == copyIncoming {
 			n.deleteCopy()
-			n.hasDropped = true
 		}
-		n.directory = modelDirectory{master: noNode}
-		if next.owner == index {
-			m.startRound(&n.directory, previous, isConsecutive)
+		if result.isHeld {
+			*result = modelResult{}
 		}
+		isComplete := d.isComplete() || d.phase == shardBackedUp || previous.backup == index && !m.obeys(ruleSourceIsComplete)
+		needsCheck := d.phase == shardBackedUp && previous.arbiter != noNode && m.obeys(ruleArbiterIsAsked)
+		if isSource := isComplete && (isLastPair || !m.obeys(ruleSourceIsOfLastPair)); isSource && needsCheck {
+			d.phase = shardUnchecked
+		} else {
+			d.startTerm(next.owner == index, isSource)
+		}
+	case next.pairEpoch == previous.pairEpoch:
+	case d.phase == shardBackedUp:
+		*d = modelDirectory{modelEntry: noEntry}
+	default:
+		d.hasCompleteBackup, d.isRenewed, result.isHeld = false, d.isRenewed && d.phase == shardUnchecked, false
 	}
-	if n.directory.missing &^= next.removed; !m.obeys(ruleRemovalIsNoReport) {
-		n.directory.uncovered &^= next.removed
-	}
-	if next.removed.contains(n.holder) {
+	if d.missing &^= next.removed; next.removed.contains(n.holder) {
 		n.holder = noNode
 	}
-	n.epoch, n.received, n.directory.issued = epoch, certificateNone, certificateNone
+	n.epoch = epoch
 }
 
-func (m *model) startRound(d *modelDirectory, previous modelView, isConsecutive bool) {
-	d.missing, d.isHidden = 1<<modelNodeCount-1, !isConsecutive
-	for index := range int8(modelNodeCount) {
-		if !m.isCovered(previous, index) && !previous.removed.contains(index) && m.obeys(ruleUncoveredServersReport) {
-			d.uncovered |= 1 << index
-		}
+func (d *modelDirectory) startTerm(isOwner, isSource bool) {
+	kept := d.modelEntry
+	*d = modelDirectory{modelEntry: noEntry}
+	if isOwner {
+		d.phase, d.missing = shardAwaited, 1<<modelNodeCount-1
+	}
+	switch {
+	case isSource && isOwner:
+		d.inherit(kept)
+	case isSource:
+		d.modelEntry, d.phase = kept, shardRetired
 	}
 }
 
-// mayHide reports whether the group may have locks although it has no entry.
-func (m *model) mayHide(d *modelDirectory) bool {
-	return d.missing != 0 && (!d.isCertified && m.obeys(ruleCreationNeedsCertificate) || d.uncovered != 0 || d.isHidden)
+func (d *modelDirectory) inherit(entry modelEntry) {
+	d.modelEntry, d.phase = entry, shardInherited
+	d.isUnconfirmed = entry.exists
 }
 
 func (m *model) report(s *modelState, index int8, d *modelDirectory) {
 	n := &s.nodes[index]
 	if n.isDoubtful && m.obeys(ruleDoubtfulCopyIsDiscarded) {
 		n.deleteCopy()
-		n.hasDropped = true
 	}
-	if n.isDoubtful = false; !n.holdsLock {
+	n.isDoubtful = false
+	isMaster := n.state == copyActive || n.state == copyFrozen
+	if d.phase == shardInherited {
+		d.isUnconfirmed = d.isUnconfirmed && (!isMaster || n.generation != d.generation)
+		return
+	}
+	if !n.holdsLock {
 		n.followedGeneration = 0
+		for sender, result := range s.results { // it ignores the answers to its earlier lookups
+			if result.kind != resultAssign && result.shardEpoch != m.getView(s, index).shardEpoch {
+				s.results[sender].users &^= 1 << index
+			}
+		}
 	} else {
-		d.hasEntry, d.users = true, d.users|1<<index
+		d.exists, d.users = true, d.users|1<<index
 	}
-	if (n.state == copyActive || n.state == copyFrozen) && n.generation > d.generation {
-		d.hasEntry, d.master, d.generation = true, index, n.generation
+	d.hasTwoMasters = d.hasTwoMasters || isMaster && n.state == copyActive && d.master != noNode && d.master != index && n.generation < d.generation
+	if isMaster && n.generation > d.generation {
+		d.exists, d.master, d.generation = true, index, n.generation
 	}
 }
 
 func (m *model) endReports(s *modelState, index int8, d *modelDirectory) {
 	m.report(s, index, d)
-	n := &s.nodes[index]
-	d.isCertified = d.isCertified || n.handover != certificateNone
-	d.isHidden = d.isHidden || n.handover == certificateListsGroup || n.hasDropped && m.obeys(ruleDroppedCopyIsHidden)
-	d.missing, d.uncovered = d.missing&^(1<<index), d.uncovered&^(1<<index)
-	n.handover, n.hasDropped = certificateNone, false
+	if d.missing &^= 1 << index; d.isUnconfirmed && d.master == index && m.obeys(ruleUnreportedCopyIsRebuilt) {
+		d.master, d.isUnconfirmed, d.isNarrow = noNode, false, false
+	}
 }
 
-func (m *model) certify(s *modelState, owner int8) bool {
-	d, current := &s.nodes[owner].directory, m.views[s.nodes[owner].epoch]
-	witness := findWitness(current)
-	if d.missing != 0 && (!d.isCertified || d.uncovered != 0) || !m.canInteract(s, owner, witness) {
+// replicate has the backup process the owner's log, which also ends a refill, and releases the held result.
+func (m *model) replicate(s *modelState, owner int8) bool {
+	d, current := &s.nodes[owner].directory, m.getView(s, owner)
+	if !d.isComplete() || !m.isAlive(s, current.backup) {
 		return false
 	}
-	isListed := d.missing != 0 && d.isHidden && m.obeys(ruleCertificateListsHidden)
-	switch {
-	case !d.hasEntry:
-	case current.demoted.contains(d.master) && !m.obeys(ruleCertificateListsDemoted):
-	case d.master == noNode || current.removed.contains(d.master) || m.isCovered(current, d.master):
-		isListed = true
+	if backup := &s.nodes[current.backup]; m.canInteract(s, owner, current.backup) {
+		backup.directory = modelDirectory{modelEntry: d.modelEntry, phase: shardBackedUp, isRenewed: d.isRenewed}
+		backup.directory.isUnconfirmed, d.hasCompleteBackup = false, true
+	} else if backup.epoch < s.nodes[owner].epoch || m.obeys(ruleLateBackupConfirmsNone) {
+		return false
 	}
-	if d.issued = certificateOmitsGroup; isListed {
-		d.issued = certificateListsGroup
-	}
-	s.nodes[witness].received = d.issued
+	s.results[owner].isHeld = false
 	return true
 }
 
-// setMaster activates a copy on target. A rebuild passes isWitnessed, since the certificates list its group.
-func (m *model) setMaster(s *modelState, owner, target, holder int8, isWitnessed bool) bool {
-	d, current := &s.nodes[owner].directory, m.views[s.nodes[owner].epoch]
-	if !isWitnessed && m.isCovered(current, target) && d.issued == certificateOmitsGroup && m.obeys(ruleWitnessPrecedesMastership) {
-		witness := findWitness(current)
-		if !m.canInteract(s, owner, witness) {
+// bypass has the arbiter record that the owner goes on without its backup, once in a pair.
+func (m *model) bypass(s *modelState, owner int8) bool {
+	d, current := &s.nodes[owner].directory, m.getView(s, owner)
+	if !d.hasCompleteBackup || d.isRenewed || !m.isAlive(s, current.arbiter) {
+		return false
+	}
+	arbiter := &s.nodes[current.arbiter]
+	arbiter.bypassedPair = max(arbiter.bypassedPair, current.pairEpoch+1)
+	d.hasCompleteBackup, d.isRenewed, s.results[owner].isHeld = false, true, false
+	return m.canInteract(s, owner, current.arbiter) || arbiter.epoch > s.nodes[owner].epoch && !m.obeys(ruleLateArbiterConfirmsNone)
+}
+
+// checkCopy drops the copy if the arbiter cannot be asked.
+func (m *model) checkCopy(s *modelState, index int8) bool {
+	d, current := &s.nodes[index].directory, m.getView(s, index)
+	isValid := m.canInteract(s, index, current.previousArbiter)
+	if isValid {
+		bypassedEpoch := s.nodes[current.previousArbiter].bypassedPair - 1
+		isValid = bypassedEpoch < current.previousEpoch || bypassedEpoch == current.previousEpoch && d.isRenewed
+	}
+	d.startTerm(current.owner == index, isValid)
+	d.missing &^= current.removed
+	return true
+}
+
+// sendResult replaces the directory's last result, which is then lost, only if that is of an earlier term.
+func (m *model) sendResult(s *modelState, owner int8, kind resultKind, users nodeSet) bool {
+	d, shardEpoch, previous := &s.nodes[owner].directory, m.getView(s, owner).shardEpoch, s.results[owner]
+	isHeld := d.hasCompleteBackup
+	switch kind {
+	case resultCreate, resultForward:
+		isHeld = isHeld && m.obeys(ruleLookupIsHeld)
+	case resultClaimed:
+		isHeld = isHeld && m.obeys(ruleClaimIsHeld)
+	default:
+	}
+	m.earlyCount += int(min(d.missing, 1))
+	s.results[owner] = modelResult{kind, isHeld, shardEpoch, d.master, d.generation, users}
+	return (previous.kind == resultNone || previous.shardEpoch != shardEpoch) && int(s.lastGeneration) <= *maxGenerationCount
+}
+
+func (s *modelState) setMaster(d *modelDirectory, master int8) {
+	s.lastGeneration++
+	d.exists, d.master, d.generation, d.isUnconfirmed, d.isNarrow = true, master, s.lastGeneration, false, false
+}
+
+func (m *model) deliverResult(s *modelState, sender int8) bool {
+	result := s.results[sender]
+	s.results[sender] = modelResult{}
+	if !m.isAlive(s, result.receiver) {
+		return true
+	}
+	n, shardEpoch := &s.nodes[result.receiver], m.getView(s, result.receiver).shardEpoch
+	isCurrent := shardEpoch == result.shardEpoch || !m.obeys(ruleMasterRejectsOldTerm)
+	switch {
+	case shardEpoch < result.shardEpoch:
+		return false
+	case result.kind == resultClaimed:
+		n.isNarrow = n.isNarrow && n.generation != result.generation
+		return true
+	case result.kind == resultForward:
+	case !isCurrent || n.generation > result.generation:
+		return true
+	case result.kind == resultAssign:
+		return m.collectLocks(s, result)
+	case result.kind == resultCreate:
+		n.activateCopy(result.generation, noNode)
+	case n.state == copyIncoming:
+		n.activateCopy(result.generation, n.holder)
+		s.lastActiveGeneration = max(s.lastActiveGeneration, result.generation)
+	}
+	for index := range int8(modelNodeCount) {
+		if user := &s.nodes[index]; result.users.contains(index) && m.isAlive(s, index) && n.state == copyActive && n.generation == result.generation {
+			user.followedGeneration = max(user.followedGeneration, result.generation)
+		}
+	}
+	return true
+}
+
+func (m *model) collectLocks(s *modelState, assignment modelResult) bool {
+	holder := int8(noNode)
+	for index := range int8(modelNodeCount) {
+		if !(assignment.users &^ m.getView(s, assignment.receiver).removed).contains(index) {
+			continue
+		}
+		user := &s.nodes[index]
+		if !m.canInteract(s, assignment.receiver, index) || user.followedGeneration > assignment.generation {
 			return false
 		}
-		d.issued, s.nodes[witness].received = certificateListsGroup, certificateListsGroup
+		if user.followedGeneration = assignment.generation; user.holdsLock {
+			holder = index
+		}
 	}
-	s.lastGeneration++
-	d.hasEntry, d.master, d.generation = true, target, s.lastGeneration
-	n := &s.nodes[target]
-	n.state, n.generation, n.holder, n.isDoubtful = copyActive, s.lastGeneration, holder, false
-	return int(s.lastGeneration) <= *maxGenerationCount
+	s.nodes[assignment.receiver].activateCopy(assignment.generation, holder)
+	return true
 }
 
 // rebuild is also a takeover, of which the previous master learns nothing.
 func (m *model) rebuild(s *modelState, owner int8) bool {
-	d, current := &s.nodes[owner].directory, m.views[s.nodes[owner].epoch]
+	d, current := &s.nodes[owner].directory, m.getView(s, owner)
 	isOrphaned := d.master == noNode || (current.removed | current.demoted).contains(d.master)
-	if !d.hasEntry || !isOrphaned || d.missing != 0 && m.obeys(ruleRebuildNeedsAllReports) {
+	if !d.exists || !isOrphaned || !d.isComplete() && m.obeys(ruleRebuildNeedsAllReports) {
 		return false
 	}
-	holder := int8(noNode)
-	for index := range int8(modelNodeCount) {
-		if !(d.users &^ current.removed).contains(index) {
-			continue
-		}
-		if !m.canInteract(s, owner, index) {
-			return false
-		}
-		if s.nodes[index].followedGeneration = s.lastGeneration + 1; s.nodes[index].holdsLock {
-			holder = index
-		}
+	users := d.users
+	if d.isNarrow {
+		users &^= 1 << d.master
 	}
-	return m.setMaster(s, owner, owner, holder, true)
+	s.setMaster(d, owner)
+	return m.sendResult(s, owner, resultAssign, users)
 }
 
-// acquire looks the group up, and takes its lock if that is free. A new group gets firstMaster.
-func (m *model) acquire(s *modelState, index, owner, firstMaster int8) bool {
-	d := &s.nodes[owner].directory
+// lookUp gives a new group firstMaster.
+func (m *model) lookUp(s *modelState, index, owner, firstMaster int8) bool {
+	d, kind := &s.nodes[owner].directory, resultForward
 	switch {
-	case d.hasEntry && firstMaster == index && m.canInteract(s, owner, d.master):
-		m.earlyLookupCount += int(min(d.missing, 1))
-	case d.hasEntry || m.mayHide(d) || !m.canInteract(s, owner, firstMaster) || !m.setMaster(s, owner, firstMaster, noNode, false):
+	case d.exists && (firstMaster != index || d.master == noNode || d.generation == s.nodes[index].followedGeneration):
+		return false
+	case d.exists:
+	case !d.isComplete() && m.obeys(ruleCreationNeedsAllReports):
 		return false
 	default:
-		m.earlyCreationCount += int(min(d.missing, 1))
+		s.setMaster(d, firstMaster)
+		kind = resultCreate
 	}
 	d.users |= 1 << index
-	s.nodes[index].followedGeneration = d.generation
-	return m.toggleLock(s, index, d.master)
+	return m.sendResult(s, owner, kind, 1<<index)
 }
 
 // toggleLock takes or releases the lock at a master whose generation the node follows.
 func (m *model) toggleLock(s *modelState, index, master int8) bool {
 	n, served := &s.nodes[index], &s.nodes[master]
 	switch {
-	case served.state != copyActive || served.generation != n.followedGeneration:
+	case served.state != copyActive || index == master && served.isNarrow:
 		return false
 	case n.holdsLock:
 		n.holdsLock, served.holder = false, noNode
@@ -280,16 +420,33 @@ func (m *model) toggleLock(s *modelState, index, master int8) bool {
 	return true
 }
 
+// toggleClaim narrows a claim at once, or asks for a wide one.
+func (m *model) toggleClaim(s *modelState, index, owner int8) bool {
+	d, n := &s.nodes[owner].directory, &s.nodes[index]
+	if n.isNarrow {
+		d.isNarrow = false
+		return m.sendResult(s, owner, resultClaimed, 0)
+	}
+	d.isNarrow, n.isNarrow = true, true
+	return !n.holdsLock && !slices.ContainsFunc(s.results[:], func(result modelResult) bool { return result.kind == resultClaimed })
+}
+
 func (m *model) commit(s *modelState, owner, target int8) bool {
 	d, n := &s.nodes[owner].directory, &s.nodes[target]
-	return n.state == copyIncoming && n.generation == d.generation &&
-		(!d.missing.contains(d.master) || !m.obeys(ruleCommitNeedsSourceReport)) && m.setMaster(s, owner, target, n.holder, false)
+	if n.state != copyIncoming || n.generation != d.generation || d.master == noNode ||
+		d.phase == shardReported && d.missing.contains(d.master) && m.obeys(ruleCommitNeedsSourceReport) {
+		return false
+	}
+	s.setMaster(d, target)
+	return m.sendResult(s, owner, resultCommit, 0)
 }
 
 type modelStep struct {
 	name         string
 	node, second int8
 }
+
+type stepFunction func(name string, node, second int8, apply func(*modelState) bool)
 
 // visitSuccessors calls visit with each state that follows from s in one step.
 func (m *model) visitSuccessors(s *modelState, visit func(modelStep, *modelState)) {
@@ -303,7 +460,7 @@ func (m *model) visitSuccessors(s *modelState, visit func(modelStep, *modelState
 		try("commit view", noNode, s.committedEpoch+1, func(next *modelState) bool {
 			next.committedEpoch++
 			for index := range int8(modelNodeCount) {
-				if m.views[next.committedEpoch].removed.contains(index) {
+				if !m.isAlive(next, index) {
 					next.nodes[index] = modelNode{}
 				}
 			}
@@ -311,13 +468,16 @@ func (m *model) visitSuccessors(s *modelState, visit func(modelStep, *modelState
 		})
 	}
 	for index := range int8(modelNodeCount) {
-		if m.canInteract(s, index, index) {
+		if result := s.results[index]; result.kind != resultNone && !result.isHeld {
+			try("deliver result to", index, result.receiver, func(next *modelState) bool { return m.deliverResult(next, index) })
+		}
+		if m.isAlive(s, index) {
 			m.tryNodeSteps(s, index, try)
 		}
 	}
 }
 
-func (m *model) tryNodeSteps(s *modelState, index int8, try func(string, int8, int8, func(*modelState) bool)) {
+func (m *model) tryNodeSteps(s *modelState, index int8, try stepFunction) {
 	n := &s.nodes[index]
 	for epoch := n.epoch + 1; epoch <= s.committedEpoch; epoch++ {
 		try("apply view", index, epoch, func(next *modelState) bool { m.applyView(next, index, epoch); return true })
@@ -335,12 +495,20 @@ func (m *model) tryNodeSteps(s *modelState, index int8, try func(string, int8, i
 			return s.nodes[target].state == copyNone
 		})
 	}
-	if owner := m.views[n.epoch].owner; m.canInteract(s, index, owner) {
+	switch owner := m.getView(s, index).owner; {
+	case n.directory.phase == shardUnchecked:
+		try("check the copy", index, noNode, func(next *modelState) bool { return m.checkCopy(next, index) })
+	case !m.canInteract(s, index, owner):
+	case s.nodes[owner].directory.isOpen():
 		m.tryDirectorySteps(s, index, owner, try)
+	case index == owner:
+		try("give up the copy", index, noNode, func(next *modelState) bool { next.nodes[owner].directory.phase = shardReported; return true })
+	case n.directory.phase == shardRetired && s.nodes[owner].directory.phase == shardAwaited:
+		try("pass the copy to", index, owner, func(next *modelState) bool { next.nodes[owner].directory.inherit(n.directory.modelEntry); return true })
 	}
 }
 
-func (m *model) tryDirectorySteps(s *modelState, index, owner int8, try func(string, int8, int8, func(*modelState) bool)) {
+func (m *model) tryDirectorySteps(s *modelState, index, owner int8, try stepFunction) {
 	n, d := &s.nodes[index], &s.nodes[owner].directory
 	if d.missing.contains(index) {
 		try("report to", index, owner, func(next *modelState) bool { m.report(next, index, &next.nodes[owner].directory); return true })
@@ -349,20 +517,22 @@ func (m *model) tryDirectorySteps(s *modelState, index, owner int8, try func(str
 	// Nodes 1 and 3 have clients.
 	for firstMaster := range int8(modelNodeCount) {
 		if index%2 == 1 && !n.holdsLock && (firstMaster == index || firstMaster == owner) {
-			try("look up with first master", index, firstMaster, func(next *modelState) bool { return m.acquire(next, index, owner, firstMaster) })
+			try("look up with first master", index, firstMaster, func(next *modelState) bool { return m.lookUp(next, index, owner, firstMaster) })
 		}
 	}
 	try("commit at", index, owner, func(next *modelState) bool { return m.commit(next, owner, index) })
-	if n.state == copyActive && n.holder == noNode && n.generation == d.generation {
+	if isMaster := n.state == copyActive && n.generation == d.generation && d.master == index; isMaster && index == 1 {
+		try("change the claim at", index, owner, func(next *modelState) bool { return m.toggleClaim(next, index, owner) })
+	} else if isMaster && n.holder == noNode {
 		try("evict at", index, owner, func(next *modelState) bool {
 			next.nodes[index].deleteCopy()
-			evicted := &next.nodes[owner].directory
-			evicted.hasEntry, evicted.master, evicted.generation, evicted.users = false, noNode, 0, 0
+			next.nodes[owner].directory.modelEntry = noEntry
 			return true
 		})
 	}
 	if index == owner {
-		try("certify", index, noNode, func(next *modelState) bool { return m.certify(next, owner) })
+		try("replicate", index, noNode, func(next *modelState) bool { return m.replicate(next, owner) })
+		try("bypass the backup", index, noNode, func(next *modelState) bool { return m.bypass(next, owner) })
 		try("rebuild", index, noNode, func(next *modelState) bool { return m.rebuild(next, owner) })
 	}
 }
@@ -378,11 +548,20 @@ func (m *model) findViolation(s *modelState) string {
 	if holderCount > 1 {
 		return "two holders"
 	}
-	// A frozen copy that its directory lists can be activated, so it must be the last generation.
-	if owner := &s.nodes[lastView.owner]; owner.epoch == s.committedEpoch && owner.directory.master != noNode {
-		if listed := s.nodes[owner.directory.master]; listed.state == copyFrozen && owner.directory.generation < s.lastGeneration {
-			return "the directory lists a superseded copy"
-		}
+	d := &s.nodes[lastView.owner].directory
+	if s.nodes[lastView.owner].epoch != s.committedEpoch || !d.isOpen() || !m.isAlive(s, d.master) {
+		return ""
+	}
+	if d.hasTwoMasters {
+		return "two masters"
+	}
+	listed := s.nodes[d.master]
+	// A frozen copy that its directory lists can be activated, so no later one may have been active.
+	if listed.state == copyFrozen && !d.isUnconfirmed && d.generation < s.lastActiveGeneration {
+		return "the directory lists a superseded copy"
+	}
+	if d.isUnconfirmed && !d.missing.contains(d.master) && listed.generation != d.generation {
+		return "the directory lists a master without a copy for ever"
 	}
 	return ""
 }
@@ -415,12 +594,15 @@ func (m *model) search(initial modelState) (stateCount int, counterexample error
 	return len(queue), nil
 }
 
-// parseViews takes changes such as "d01>2": an action (demote, promote, remove or none), its nodes, and the shard's new owner.
+// parseViews takes changes such as "d01>2/3": an action (demote, promote, remove or none) with its nodes, the shard's new
+// owner, and its new backup, which an arbiter may follow. A new owner without one has none. Node 0 is the first owner, node 2
+// its backup, and node 3 its arbiter.
 func parseViews(changes string) []modelView {
-	views := []modelView{{}}
+	views := []modelView{{backup: 2, arbiter: 3, previousEpoch: -1, previousArbiter: noNode}}
 	for change := range strings.FieldsSeq(changes) {
-		next := views[len(views)-1]
-		nodeText, ownerText, movesShard := strings.Cut(change[1:], ">")
+		next, epoch := views[len(views)-1], int8(len(views))
+		rest, backupText, hasBackup := strings.Cut(change[1:], "/")
+		nodeText, ownerText, movesShard := strings.Cut(rest, ">")
 		var nodes nodeSet
 		for _, digit := range nodeText {
 			nodes |= 1 << (digit - '0')
@@ -434,22 +616,27 @@ func parseViews(changes string) []modelView {
 			next.removed |= nodes
 		}
 		if movesShard {
-			next.owner, next.shardEpoch = int8(ownerText[0]-'0'), int8(len(views))
+			next.owner, next.shardEpoch, next.previousEpoch = int8(ownerText[0]-'0'), epoch, next.pairEpoch
+			next.backup, next.arbiter, next.previousArbiter, next.pairEpoch = noNode, noNode, next.arbiter, epoch
+		}
+		if hasBackup {
+			next.backup, next.arbiter, next.pairEpoch = int8(backupText[0]-'0'), noNode, epoch
+		}
+		if len(backupText) > 1 {
+			next.arbiter = int8(backupText[1] - '0')
 		}
 		views = append(views, next)
 	}
 	return views
 }
 
-// modelScenarios have up to two failures. Node 0 is the first directory.
-var modelScenarios = []string{
-	"d01>2 r01", "d0>3 r3>2", "r03>2", "d3 d0>2", "d1 n>2", "r1 r0>3",
-}
+// modelScenarios have up to two failures.
+var modelScenarios = []string{"r01>2/3", "r2/31 r0>3", "r1 d0>3", "r03>2/1", "r1 d0>2"}
 
-// largeModelScenarios have up to 12 million states each.
-var largeModelScenarios = []string{"d0>2 r3", "n>3 r2", "n d0>2", "n>2 d3", "d0>2 d2>3", "d0>2 p0>0", "d01>3 n>2"}
+// largeModelScenarios have millions of states each.
+var largeModelScenarios = []string{"d01>2/3", "d02>3", "n>3/1", "r0>2/31 r2>3", "d01>2/3 r01", "d2/31 r0>2", "r1 d0>2 d2>3", "r1 d0>2 p0>0"}
 
-// searchScenario starts without the group, and with each master of it, whose lock is free or held by node 1 or 3.
+// searchScenario starts without the group, and with each master of it. The backup is complete, or awaits its refill.
 func searchScenario(changes string, omittedRule rule) (checked *model, stateCount int, counterexample error) {
 	checked = &model{views: parseViews(changes), omittedRule: omittedRule}
 	for master := int8(noNode); master < modelNodeCount; master++ {
@@ -457,8 +644,9 @@ func searchScenario(changes string, omittedRule rule) (checked *model, stateCoun
 		for index := range initial.nodes {
 			initial.nodes[index].holder, initial.nodes[index].directory.master = noNode, noNode
 		}
-		if master != noNode {
-			checked.setMaster(&initial, 0, master, noNode, true)
+		if initial.nodes[0].directory.phase = shardReported; master != noNode {
+			initial.setMaster(&initial.nodes[0].directory, master)
+			initial.nodes[master].activateCopy(initial.lastGeneration, noNode)
 		}
 		count, err := checked.search(initial)
 		if err != nil {
@@ -469,9 +657,9 @@ func searchScenario(changes string, omittedRule rule) (checked *model, stateCoun
 	return checked, stateCount, nil
 }
 
-func TestModelOfRounds(t *testing.T) {
+func TestModelOfShardMoves(t *testing.T) {
 	scenarios := modelScenarios
-	if *maxGenerationCount > defaultGenerationCount {
+	if *hasLargeScenarios {
 		scenarios = slices.Concat(scenarios, largeModelScenarios)
 	}
 	for _, changes := range scenarios {
@@ -481,27 +669,30 @@ func TestModelOfRounds(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			t.Logf("%d states, %d lookups and %d creations in an incomplete shard", stateCount, checked.earlyLookupCount, checked.earlyCreationCount)
-			if checked.earlyLookupCount == 0 {
-				t.Error("no incomplete shard has served a lookup")
+			t.Logf("%d states, %d results of a shard that lacks reports", stateCount, checked.earlyCount)
+			if checked.earlyCount == 0 {
+				t.Error("no shard has served before the end of its round")
 			}
 		})
 	}
 }
 
-func TestModelOfRoundsNeedsEachRule(t *testing.T) {
+func TestModelOfShardMovesNeedsEachRule(t *testing.T) {
 	for omittedRule, changes := range map[rule]string{
-		ruleRebuildNeedsAllReports:    "d01>2 r01",
-		ruleCreationNeedsCertificate:  "d01>2 r01",
-		ruleUncoveredServersReport:    "d0>2 r3",
-		ruleRemovalIsNoReport:         "n>3 r2",
-		ruleCertificateIsRecent:       "n d0>2",
-		ruleWitnessPrecedesMastership: "d01>2 r01",
-		ruleCertificateListsDemoted:   "d3 d0>2",
-		ruleCertificateListsHidden:    "d01>3 n>2",
-		ruleDroppedCopyIsHidden:       "d01>2 r01",
-		ruleDoubtfulCopyIsDiscarded:   "d1 n>2",
-		ruleCommitNeedsSourceReport:   "n>2 d3",
+		ruleRebuildNeedsAllReports:  "d01>2/3",
+		ruleCreationNeedsAllReports: "d02>3",
+		ruleCommitNeedsSourceReport: "n>3/1",
+		ruleDoubtfulCopyIsDiscarded: "d1 n>2",
+		ruleSkippedTermIsDoubted:    "r1 d0>2 n>3",
+		ruleLookupIsHeld:            "d01>2/3",
+		ruleClaimIsHeld:             "d01>2/3",
+		ruleLateBackupConfirmsNone:  "d01>2/3",
+		ruleSourceIsComplete:        "r2/3 r0>3",
+		ruleSourceIsOfLastPair:      "d2/31 r0>2",
+		ruleMasterRejectsOldTerm:    "r01>2 n>3",
+		ruleArbiterIsAsked:          "r0>2",
+		ruleLateArbiterConfirmsNone: "d01>2/3",
+		ruleUnreportedCopyIsRebuilt: "r01>2/3",
 	} {
 		t.Run(string(omittedRule), func(t *testing.T) {
 			t.Parallel()

@@ -1,7 +1,7 @@
 // Package recovery leads the three roles through a change of view.
 //
 // The groups of a dead master need nothing from here: their directories have them rebuilt from their users. A
-// directory shard that has changed hands needs a round, in which its new directory asks every member what it has of
+// directory shard that has changed hands needs a round, in which its new directory asks the members what they have of
 // the shard's groups. Package directory tracks the rounds. This package answers their requests (report.go), and relays
 // requests and empty answers between nodes that have no link in use, so that a round does not connect every pair.
 package recovery
@@ -63,13 +63,14 @@ func (r *Recovery) ApplyView(next *view.View) {
 		r.requester.StartRelocation()
 	}
 	r.master.ApplyView(previous.Epoch, hasRemoved)
-	r.reporter.applyView(previous, r.directory.ApplyView(previous))
+	r.directory.ApplyView(previous)
+	r.reporter.applyView()
 }
 
 // handleReportRequest drops a request that it cannot relay, since the directory repeats it.
 func (r *Recovery) handleReportRequest(sender view.MemberID, message peer.ReportRequest) {
 	if message.Reporter == r.Self {
-		r.reporter.addRequest(sender, message)
+		r.directory.DropRetiredCopies(r.reporter.addRequest(sender, message))
 	} else if r.Network.HasCredit(message.Reporter, network.Reply) {
 		network.Send(r.Network, message.Reporter, message)
 	}

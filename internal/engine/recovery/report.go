@@ -20,16 +20,16 @@ import (
 // request is a directory's request for the node's reports.
 type request struct {
 	peer.RoundID
-	// shard is the assignment of the requested shards, and shardIndexes has those that sendHandovers has yet to visit.
+	omitsUsers bool
+	// shard is the assignment of the requested shards, and shardIndexes lists them.
 	shard        view.Shard
 	shardIndexes []int
 	// replyTo is the relay that has brought the request, or the directory once anything has been sent to that.
 	replyTo view.MemberID
 	// doubts is not nil until the pass starts. It holds the former directories whose answers the pass waits for, with their epochs.
 	doubts map[view.MemberID]uint32
-	// pass is nil once the request's pass has ended, and then isScanned is set once the directory has been told.
-	pass      *pass
-	isScanned bool
+	// pass is nil once the request's pass has ended.
+	pass *pass
 	// frozenGroups holds the groups whose report needs the answer of a migration's target.
 	frozenGroups []arena.Cell
 }
@@ -46,8 +46,6 @@ type reporter struct {
 	*node.Node
 	requester *requester.Requester
 	master    *master.Master
-	// certificates holds those that the node has yet to hand over, by shard.
-	certificates map[int]peer.Handover
 
 	requests []*request
 	byShard  []*request // nil without requests
@@ -60,9 +58,10 @@ type reporter struct {
 	blockedOn view.MemberID
 }
 
-// addRequest ignores a request for shards that have moved again, and a repeated one that is still unanswered.
-func (r *reporter) addRequest(sender view.MemberID, message peer.ReportRequest) {
+// addRequest returns the requested shards. It ignores a request for shards that have moved again, and a repeated one that is still unanswered.
+func (r *reporter) addRequest(sender view.MemberID, message peer.ReportRequest) (shardIndexes []int) {
 	added := &request{RoundID: message.RoundID, shard: view.Shard{Owner: message.Directory, Epoch: message.ShardEpoch}, replyTo: sender}
+	added.omitsUsers = message.OmitsUsers
 	if index := slices.IndexFunc(r.requests, func(other *request) bool { return other.shard == added.shard }); index >= 0 {
 		if earlier := r.requests[index]; int32(added.Token-earlier.Token) > 0 {
 			r.deleteRequest(earlier)
@@ -70,7 +69,7 @@ func (r *reporter) addRequest(sender view.MemberID, message peer.ReportRequest) 
 			if earlier.replyTo != earlier.Directory {
 				earlier.replyTo = sender
 			}
-			return
+			return nil
 		}
 	}
 	for index, shard := range r.View.Shards {
@@ -79,7 +78,7 @@ func (r *reporter) addRequest(sender view.MemberID, message peer.ReportRequest) 
 		}
 	}
 	if len(added.shardIndexes) == 0 {
-		return
+		return nil
 	}
 	if r.byShard == nil {
 		r.byShard = make([]*request, len(r.View.Shards))
@@ -94,6 +93,7 @@ func (r *reporter) addRequest(sender view.MemberID, message peer.ReportRequest) 
 			r.Network.RequestAcknowledgement(directory)
 		}
 	}
+	return added.shardIndexes
 }
 
 // canStart lets a node that has been demoted first learn which of its groups were taken over, so that it can report the others.
@@ -142,14 +142,8 @@ func (r *reporter) deleteRequest(deleted *request) {
 	}
 }
 
-// applyView follows the move from the previous epoch, and takes the certificates of the shards that have moved.
-func (r *reporter) applyView(previous *view.View, certificates map[int]peer.Handover) {
-	for index, handover := range r.certificates {
-		if r.View.Shards[index] == previous.Shards[index] {
-			certificates[index] = handover
-		}
-	}
-	r.certificates = certificates
+// applyView drops the requests whose shards have moved.
+func (r *reporter) applyView() {
 	hasShards := make(map[*request]bool, len(r.requests))
 	for index, current := range r.byShard {
 		if current != nil && current.shard == r.View.Shards[index] {
@@ -182,7 +176,7 @@ func (r *reporter) canScan() bool {
 
 func (r *reporter) canFinish(checked *request) bool {
 	return checked.pass == nil && checked.doubts == nil && (checked.replyTo != checked.Directory || r.Network.HasCredit(checked.Directory, network.Bulk)) &&
-		(!checked.isScanned || slices.ContainsFunc(checked.frozenGroups, r.canReport))
+		(len(checked.frozenGroups) == 0 || slices.ContainsFunc(checked.frozenGroups, r.canReport))
 }
 
 func (r *reporter) canReport(cell arena.Cell) bool {
@@ -278,7 +272,7 @@ func (r *reporter) reportGroup(current *request, cell arena.Cell) {
 	}
 	report := peer.Report{Hash: group.Hash, ShardEpoch: current.shard.Epoch}
 	report.MasterGeneration, report.KeepsValues = r.master.PrepareReport(group.Copy)
-	report.IsUser = r.requester.PrepareReport(cell)
+	report.IsUser = !current.omitsUsers && r.requester.PrepareReport(cell)
 	if report.IsUser || report.MasterGeneration != 0 {
 		report.Key, current.replyTo = r.Groups.LoadKey(&group), current.Directory
 		network.Send(r.Network, current.Directory, report)
@@ -296,31 +290,8 @@ func (r *reporter) finishRequest(current *request) {
 			current.frozenGroups = append(current.frozenGroups, cell)
 		}
 	}
-	isFinal := len(current.frozenGroups) == 0
-	if !r.sendHandovers(current) || current.isScanned && !isFinal {
-		return
-	}
-	network.Send(r.Network, current.replyTo, peer.ReportEnd{RoundID: current.RoundID, IsFinal: isFinal})
-	if current.isScanned = true; isFinal {
+	if len(current.frozenGroups) == 0 {
+		network.Send(r.Network, current.replyTo, peer.ReportEnd{RoundID: current.RoundID})
 		r.deleteRequest(current)
 	}
-}
-
-// sendHandovers names the groups that may have locks although no master reports them. It reports whether it has finished.
-func (r *reporter) sendHandovers(current *request) bool {
-	for ; len(current.shardIndexes) > 0; current.shardIndexes = current.shardIndexes[1:] {
-		index := current.shardIndexes[0]
-		message := r.certificates[index]
-		message.Epoch, message.ShardIndex = current.shard.Epoch, uint16(index)
-		message.Groups.Unite(r.master.GetDroppedGroups(index))
-		if r.View.Shards[index] != current.shard || !message.IsCertified && message.Groups == (peer.GroupFilter{}) {
-			continue
-		}
-		if current.replyTo = current.Directory; !r.Network.HasCredit(current.Directory, network.Bulk) {
-			return false
-		}
-		network.Send(r.Network, current.Directory, message)
-		delete(r.certificates, index)
-	}
-	return true
 }

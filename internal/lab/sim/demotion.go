@@ -105,9 +105,14 @@ func (s *simulation) commitHandover(matches func(view.Shard) bool) {
 			owners = owners[:1]
 		}
 		for index, shard := range next.Shards {
-			if matches(shard) {
-				next.Shards[index] = view.Shard{Owner: drawElement(s.random, owners...).member.ID, Epoch: next.Epoch}
+			if !matches(shard) {
+				continue
 			}
+			owner := drawElement(s.random, owners...)
+			if backup := s.findNode(next.GetBackup(index).Member); !s.isScripted && slices.Contains(owners, backup) && s.random.IntN(3) != 0 {
+				owner = backup
+			}
+			next.Shards[index] = view.Shard{Owner: owner.member.ID, Epoch: next.Epoch}
 		}
 	})
 }

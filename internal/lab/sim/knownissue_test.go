@@ -53,9 +53,3 @@ func TestGroupOfSilentRackIsServed(t *testing.T) {
 	knownissue.ExpectFailure(t, "the last event is not")
 	requireLastEvent(t, "start 6 demotion racks\nmove f 2\nlock 5a f PR\nwait 1s\nbatch pause 2, pause 5\ndemote 2 5\nlock 3a f PR\n", "3a granted f PR")
 }
-
-// journal/rounds.md
-func TestGroupOfLostDirectoryIsServedBesideSilentWorker(t *testing.T) {
-	knownissue.ExpectFailure(t, "the last event is not")
-	requireLastEvent(t, "start 3 demotion\njoin worker\nmove f 1\nlock 2a f PR\npause 4\ndemote 4\nwait 1s\nfence 1\nlock 3a f PR\n", "3a granted f PR")
-}

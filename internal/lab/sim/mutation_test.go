@@ -31,10 +31,10 @@ var mutations = []mutation{
 	{"generation check", "requester/answer.go", " && getReference(group, location) == reference", ""},
 	{"superseding at collection", "requester/collect.go", "if !r.supersede(started.group, started.Generation) {", "if false {"},
 	{"key request of a user that follows another generation", "requester/collect.go", "location == nil && r.hasLocationWithHash(started.Hash)", "false"},
-	{"lookup adds a user", "directory/lookup.go", "d.addUser(entry, message.Requester)", ""},
-	{"commit adds a user", "directory/lookup.go", "d.addUser(entry, sender)", ""},
-	{"report adds a user", "directory/shard.go", "d.addUser(entry, sender)", ""},
-	{"only the sender is forgotten", "directory/users.go", "*slot == sender", "*slot != 0 || *slot == sender"},
+	{"lookup adds a user", "directory/lookup.go", "d.addUser(entry, lookup.Requester) || ", ""},
+	{"commit adds a user", "directory/lookup.go", "message.IsUser && d.addUser(entry, sender)", "false"},
+	{"report adds a user", "directory/shard.go", "d.addUser(entry, source.id)", ""},
+	{"only the sender is forgotten", "directory/users.go", "if *slot == user {\n\t\t\t*slot = 0", "if *slot != 0 {\n*slot = 0"},
 	{"eviction of an idle location before a report", "requester/viewchange.go", "r.deleteLocation(groupCell)", ""},
 	{"unreported user asks again", "requester/viewchange.go", "location.state = locationUnknown // the earlier directory may still answer", ""},
 	{"end of the reports follows them", "recovery/report.go", "report.Key, current.replyTo = r.Groups.LoadKey(&group), current.Directory", "report.Key = r.Groups.LoadKey(&group)"},
@@ -91,7 +91,7 @@ var mutations = []mutation{
 	{"no member joins a sent carrier", "requester/combine.go", "twinRequest.has(requestWasSent) || twinRequest.state != requestUnsent", "twinRequest == nil"},
 	{"takeover spares value blocks", "directory/takeover.go", " || entry.flags&keepsValues != 0", ""},
 	{"takeover is reported to the master", "directory/takeover.go", "network.Send(d.Network, entry.master, peer.Superseded", "network.Send(d.Network, 0, peer.Superseded"},
-	{"claim is a compare-and-swap", "directory/takeover.go", "if entry == nil || !d.getShard(message.Hash).isOpen {", "if entry == nil {\nnetwork.Send(d.Network, sender, peer.Claimed{Reference: message.Reference, Token: message.Token})"},
+	{"claim is a compare-and-swap", "directory/takeover.go", "if entry == nil || !d.canChange(message.Hash) {", "if entry == nil {\nnetwork.Send(d.Network, sender, peer.Claimed{Reference: message.Reference, Token: message.Token})"},
 	{"commit resets the claim", "directory/lookup.go", "d.deleteClaim(groupCell)", ""},
 	{"own write needs a claim", "master/claim.go", "!resource.PR.Covers(item.Mode) || ", ""},
 	{"own read that may wait needs a claim", "master/claim.go", "!m.Table.IsReadable(", "false && m.Table.IsReadable("},
@@ -104,17 +104,13 @@ var mutations = []mutation{
 	{"partial copy suspends its queues", "master/listener.go", "return (*Master)(l).IsPartial(group)", "return false"},
 	{"takeover restarts after a death", "master/viewchange.go", "slices.ContainsFunc(current.owners, isDead)", "false"},
 	{"doubtful copy is not reported", "master/superseded.go", "!m.Network.HasReceivedUpTo(current.directory, current.movedEpoch):", "false:"},
-	{"handover names the witnessed groups", "directory/witness.go", "= message.Groups\n", "= peer.GroupFilter{}\n"},
-	{"handover names the discarded copies", "recovery/report.go", "message.Groups.Unite(r.master.GetDroppedGroups(index))", ""},
-	{"handover needs a certificate", "directory/shard.go", "s.hasCertificate && ", ""},
-	{"own group waits for the witness", "directory/lookup.go", "if d.isCovered(master) && ", "if false && "},
 	{"orphans wait for all reports", "directory/orphan.go", " && d.getShard(d.Groups.Get(groupCell).Hash).isComplete {", " {"},
 }
 
 // replayMutations can only be caught by a test with restarts.
 var replayMutations = []mutation{
 	{"predecessor counts as a user", "directory/users.go", "range predecessors {", "range predecessors[:0] {"},
-	{"group without an entry may have locks", "directory/round.go", "case len(current.predecessors) == 0:", "default:"},
+	{"group without an entry may have locks", "directory/round.go", " && len(current.predecessors) == 0:", ":"},
 	{"waiter keeps its ticket", "master/replay.go", "if current.isRebuilt || mayBeCombined ||", "if mayBeCombined ||"},
 	{"combined waiter keeps its ticket", "master/replay.go", "if mayBeCombined {", "if false {"},
 	{"compact copy sorts its waiters", "master/compact.go", "state.predecessors[waiter.copyCell] == id", "false"},
@@ -129,20 +125,26 @@ var overlapMutations = []mutation{
 
 // rackMutations are caught by a script or by TestSeedsWithRacks.
 var rackMutations = []mutation{
-	{"certificate needs the reports of other racks", "directory/shard.go", " && s.round.awaitsOnlyDomain(s.previousDomain)", ""},
-	{"certificate needs the servers that it does not cover", "directory/witness.go", "(domain == 0 || domain == covered)", "domain == covered && domain != 0"},
-	{"certificate is of the previous epoch", "directory/witness.go", "d.View.Epoch != previous.Epoch+1 || ", ""},
-	{"certificate lists the groups of its rack", "directory/orphan.go", "case d.isCovered(entry.master):", "case entry.master == d.Self:"},
-	{"certificate lists the groups without a master", "directory/orphan.go", "d.recordCoveredGroup(hash)\n\t\td.queueIfOrphaned", "d.queueIfOrphaned"},
-	{"certificate lists the hidden groups", "directory/witness.go", "current.groups.Unite(d.shards[shardIndex].hiddenGroups)", ""},
-	{"migration into the rack waits for the witness", "directory/lookup.go", "case d.isCovered(sender) && ", "case sender == d.Self && "},
+	{"result waits for the backup", "directory/copysender.go", "s.setBarrier(shardIndex, current.receiver)", ""},
+	{"backup gets a new user", "directory/lookup.go", "d.logUpdate(groupCell, lookup.Requester)", ""},
+	{"backup gets a new master", "directory/entry.go", "d.logChange(groupCell, previous, 0)", ""},
+	{"backup gets a claim", "directory/takeover.go", "d.logUpdate(groupCell, 0)", ""},
+	{"results of an ended term are dropped", "directory/shard.go", "d.dropResults(previous)", ""},
+	{"bypassed copy is not inherited", "directory/arbiter.go", "a.bypassed[message.ShardIndex] = message.CopyVersion", ""},
+	{"only a complete copy is inherited", "directory/copyreceiver.go", "case isLastPair && last.phase == copyComplete:", "case isLastPair && previous.Member == r.Self:\nlast.version++\nfallthrough\ncase false:"},
+	{"only a copy of the last pair is inherited", "directory/copyreceiver.go", " && previous.Epoch == r.View.GetBackup(shardIndex).PreviousEpoch", ""},
+	{"creation needs a copy or all reports", "directory/lookup.go", "entry == nil && !shard.mayHide():", "entry == nil:"},
+	{"unreported copy is rebuilt", "directory/shard.go", "entry.master, entry.flags = 0, entry.flags&^isUnconfirmed", ""},
+	{"frozen value replaces a lost commit", "directory/shard.go", "case generation > message.MasterGeneration && ", "case false && "},
+	{"skipped term is doubted", "master/superseded.go", "mayHaveSkippedTerm && m.IsDemotedBefore(next)", "mayHaveSkippedTerm && false"},
+	{"takeover follows a held creation", "directory/takeover.go", "if d.results.hasResult(", "if false && d.results.hasResult("},
 	{"takeover waits for all reports", "directory/takeover.go", "!d.getShard(hash).isComplete || ", ""},
 }
 
 // valueMutations are caught by TestSeedsWithValues.
 var valueMutations = []mutation{
 	{"report waits for a migration's target", "recovery/report.go", "if !r.master.CanReport(group.Copy) {", "if false {"},
-	{"result of a former directory is ignored", "master/target.go", " || message.ShardEpoch != m.GetShard(message.Hash).Epoch", ""},
+	{"result of a former directory is ignored", "master/target.go", "if message.ShardEpoch != m.GetShard(message.Hash).Epoch {", "if false {"},
 	{"failed commit keeps a frozen value", "master/target.go", ", !isCommitted && m.canOutlastDirectory(current) && current.outgoing.mayBeActivated", ""},
 	{"unread value waits for protection", "requester/client.go", "r.requireProtection(lock)", ""},
 	{"unprotected value is collected", "requester/collect.go", " || r.hasUnsentStore(lock)", ""},

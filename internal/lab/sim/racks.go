@@ -26,7 +26,7 @@ func RunWithRacks(seed uint64, trace io.Writer) (Result, error) {
 		for range cycleCount {
 			s.takeOverlapSteps(2 * phaseStepCount)
 			if s.random.IntN(4) != 0 {
-				s.settle() // the certificates are then complete
+				s.settle() // the backups are then complete
 			}
 			s.silenceRack()
 			for range s.random.IntN(4) {

@@ -34,6 +34,7 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 //	start NODES racks                     nodes whose numbers differ by a multiple of 3 share a rack
 //	start NODES acyclic                   the model does not search for deadlocks, which is slow in a long queue
 //	start NODES demotion                  allows: demote NODE...; promote NODE; pause|continue NODE
+//	                                      the shard then has backup 2 and arbiter 3
 //	lock CLIENT NAME MODE [OPTION...]     try, notify, value, reclaimable, owner, delegate, notify-try, ignore-waiters,
 //	                                      open=MODE or meta=MODE for further kinds, and new-view
 //	                                      to apply the last view in the same step

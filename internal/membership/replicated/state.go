@@ -214,9 +214,10 @@ func (h *Header) IsConfiguredVoter(node uint32) bool { return node <= uint32(h.V
 type State struct {
 	Header
 	// Members has the servers, and Workers the workers. Both are sorted by ID, and have no ID or node in common.
-	Members []Record   `json:"members"`
-	Workers []Record   `json:"workers,omitempty"`
-	Shards  ShardTable `json:"shards"`
+	Members []Record    `json:"members"`
+	Workers []Record    `json:"workers,omitempty"`
+	Shards  ShardTable  `json:"shards"`
+	Backups BackupTable `json:"backups,omitempty"`
 	// Departures has the removed servers, and WorkerDepartures the removed workers. The oldest are first.
 	Departures       []Departure `json:"departures,omitempty"`
 	WorkerDepartures []Departure `json:"worker_departures,omitempty"`
@@ -231,6 +232,8 @@ type Change struct {
 	Departures []Departure `json:"departures,omitempty"`
 	// Moves holds pairs of a shard index and its new owner, which may be the previous one.
 	Moves [][2]uint16 `json:"moves,omitempty"`
+	// BackupMoves holds triples of a shard index and its new view.Replicas.
+	BackupMoves [][3]uint16 `json:"backup_moves,omitempty"`
 }
 
 // SearchMember returns the index at which members, sorted by ID, has or would have id.
@@ -297,14 +300,8 @@ func (s *State) ApplyChange(changes ...*Change) (*State, error) {
 		next.Header = c.Header
 		next.Departures = applyDepartures(next.Departures, c, view.RoleServer)
 		next.WorkerDepartures = applyDepartures(next.WorkerDepartures, c, view.RoleWorker)
-		if len(c.Moves) > 0 {
-			next.Shards = slices.Clone(next.Shards)
-		}
-		for _, move := range c.Moves {
-			if int(move[0]) >= len(next.Shards) {
-				return nil, fmt.Errorf("change moves shard %d of %d", move[0], len(next.Shards))
-			}
-			next.Shards[move[0]] = view.Shard{Owner: view.MemberID(move[1]), Epoch: c.Epoch}
+		if err := next.applyMoves(c); err != nil {
+			return nil, err
 		}
 	}
 	next.Members, next.Workers = applyRecords(s.Members, changes, view.RoleServer), applyRecords(s.Workers, changes, view.RoleWorker)
@@ -370,7 +367,7 @@ func (s *State) AdvanceView(previous *view.View, previousState *State) *view.Vie
 	next := previous.WithWorkers(previous.Workers.Apply(s.diffWorkers(previousState)))
 	if s.Epoch != previous.Epoch && len(s.Members) > 0 {
 		next.Epoch, next.GroupDigits, next.Members, next.Shards = s.Epoch, s.GroupDigits, ListViewMembers(s.Members), s.Shards
-		next.LostCapBytes = s.LostCapBytes
+		next.Backups, next.LostCapBytes = s.Backups, s.LostCapBytes
 	}
 	return next
 }

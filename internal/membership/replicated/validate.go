@@ -62,6 +62,9 @@ func (s *State) Validate() error {
 		slices.ContainsFunc(s.Workers, func(r Record) bool { return !r.IsWorker() }) {
 		return errors.New("a member is listed under the other role")
 	}
+	if len(s.Backups) != 0 && len(s.Backups) != len(s.Shards) {
+		return fmt.Errorf("%d shards have %d backups", len(s.Shards), len(s.Backups))
+	}
 	for index, shard := range s.Shards {
 		if _, isServer := SearchMember(s.Members, shard.Owner); len(s.Members) > 0 && !isServer {
 			return fmt.Errorf("owner %d of shard %d is not a member", shard.Owner, index)

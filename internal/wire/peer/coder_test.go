@@ -33,7 +33,9 @@ var messageCases = []interface {
 	messageCase[Rebuilt]{}, messageCase[ReportRequest]{}, messageCase[ReportEnd]{}, messageCase[Report]{},
 	messageCase[Query]{}, messageCase[QueryMaster]{}, messageCase[QueryEntry]{}, messageCase[QueryEnd]{},
 	messageCase[Describe]{}, messageCase[Description]{}, messageCase[ProbeWaiter]{}, messageCase[ProbeHolder]{},
-	messageCase[Inquiry]{}, messageCase[Superseded]{}, messageCase[Claim]{}, messageCase[Claimed]{}, messageCase[Certificate]{}, messageCase[Handover]{},
+	messageCase[Inquiry]{}, messageCase[Superseded]{}, messageCase[Claim]{}, messageCase[Claimed]{},
+	messageCase[CopyRequest]{}, messageCase[CopyEnd]{}, messageCase[EntryCopy]{}, messageCase[EntryUpdate]{}, messageCase[EntryRemoval]{},
+	messageCase[Bypass]{}, messageCase[CopyCheck]{},
 	messageCase[Replay]{}, messageCase[Adopted]{}, messageCase[Load]{}, messageCase[RebalanceRequest]{}, messageCase[Flush]{},
 	messageCase[LoanRequest]{}, messageCase[Loan]{},
 }

@@ -175,6 +175,8 @@ func (id *RoundID) code(c *Coder) {
 type ReportRequest struct {
 	RoundID
 	ShardEpoch uint32
+	// OmitsUsers asks only for the groups that the reporter masters.
+	OmitsUsers bool
 }
 
 // Code implements Message.
@@ -182,21 +184,17 @@ func (m ReportRequest) Code(c *Coder) ReportRequest {
 	c.begin(TypeReportRequest)
 	m.code(c)
 	code32(c, &m.ShardEpoch)
+	codeFlags(c, &m.OmitsUsers)
 	return m
 }
 
-// ReportEnd answers a ReportRequest, after the reports and handovers. It is relayed only if there were none.
-type ReportEnd struct {
-	RoundID
-	// IsFinal is false if groups of the handovers are still to be reported. Another ReportEnd then follows them.
-	IsFinal bool
-}
+// ReportEnd answers a ReportRequest, after the reports. It is relayed only if there were none.
+type ReportEnd struct{ RoundID }
 
 // Code implements Message.
 func (m ReportEnd) Code(c *Coder) ReportEnd {
 	c.begin(TypeReportEnd)
 	m.code(c)
-	codeFlags(c, &m.IsFinal)
 	return m
 }
 

@@ -67,10 +67,16 @@ const (
 	TypeSuperseded
 	TypeClaim
 	TypeClaimed
-	TypeCertificate
-	TypeHandover
 	TypeReplay
 	TypeAdopted
+
+	TypeCopyRequest
+	TypeCopyEnd
+	TypeEntryCopy
+	TypeEntryUpdate
+	TypeEntryRemoval
+	TypeBypass
+	TypeCopyCheck
 
 	TypeQuery
 	TypeQueryMaster
