@@ -16,7 +16,8 @@ Each worker has the whole table, because `status`, listings and `WatchMembership
 ## The detector
 
 A probe of a silent worker only shows whether the coordinator is at fault. So the voters probe 32 suspects, which decide for the others of their site.
-A mass failure waits 9 s instead of 6 s, and up to 12 s while others of the rack or site return.
+A mass failure waits 9 s instead of 6 s, and up to 12 s while others of the rack or site return. That made every preemption 3 s slower than in the release.
+The 9 s are for a link that may return, so they were later limited to a failure that leaves under a quarter of the rack or site, and to a slow or new coordinator. The table is from before that.
 
 | Simulated, 400 servers and 1,600 workers | Time |
 |---|---|

@@ -470,7 +470,7 @@ func TestFleet(t *testing.T) {
 	lost := workers[len(workers)*6/10:]
 	s.powerOffHosts(lost)
 	elapsed := s.measureRelease(lost...)
-	s.requireBetween("the removal of 40% of the workers", elapsed, 0, 11*time.Second)
+	s.requireBetween("the removal of 40% of the workers", elapsed, 0, 7500*time.Millisecond)
 	t.Logf("the longest join in churn took %v, and the removal of %d workers %v", maxJoinTime, len(lost), elapsed)
 	s.requireEpoch(epoch)
 	s.startStoppedHosts()

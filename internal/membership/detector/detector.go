@@ -212,7 +212,7 @@ func (d *Detector) RecordRenewal(now time.Duration, id view.MemberID, renewal Re
 		d.returnDeadline, m.repeatDeadline = quorumTime+d.timing.timeout/2, quorumTime+d.timing.timeout
 	}
 	m.leaseTime, m.restoredAge, m.restartAge, m.hasShownLease = quorumTime, 0, 0, true
-	m.isRefused, m.isMissed, m.isLateWithOthers, m.formerCoordinator = false, false, false, 0
+	m.isRefused, m.isMissed, m.isLateWithOthers, m.mayBeCutOff, m.formerCoordinator = false, false, false, false, 0
 	m.leaseDowntime = m.downtime
 }
 

@@ -34,8 +34,8 @@
 //
 //   - A worker is a suspect as under rule 2. The observers probe up to 32 suspects, and at least 4 of each site up to 64.
 //     A suspect is dead after T if a majority has no answer from it, or from most of its site's probed suspects.
-//   - If 4 workers of a rack or site, and 1% of them, are suspects at once, they are dead only after 3/2 T.
-//     While others of that rack or site return, that extends up to 2 T.
+//   - If 4 workers of a rack or site, and 1% of them, are suspects at once, that is a mass failure. If it leaves under a
+//     quarter of them, or the coordinator is late or new, they are dead only after 3/2 T. While others of that rack or site return, that extends up to 2 T.
 //   - A worker that only the coordinator misses is dead after 3/2 T. If 4 are missed, the coordinator first hands over.
 //     No suspicion outlasts 4 T, except while the suspects of a mass failure answer the coordinator's own probes.
 //   - The worker of a broken link is dead, unless the server fails more other servers than the worker does,

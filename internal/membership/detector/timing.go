@@ -30,7 +30,7 @@ type timing struct {
 	restart time.Duration
 	// maxSuspicion (24 s) bounds every extension of a member's deadline.
 	maxSuspicion time.Duration
-	// workerOutage (9 s) is the silence after which the workers of a mass failure are dead. Their returns extend it
+	// workerOutage (9 s) is the silence after which the workers of a rack or site that may be cut off are dead. Returns extend it
 	// up to maxWorkerOutage (12 s).
 	workerOutage, maxWorkerOutage time.Duration
 	// linkReport (7.5 s) and congestedLinkReport (19.5 s) are how long a link that carries probes may stay reported.

@@ -17,6 +17,8 @@ const (
 	maxProbedWorkerCount = 32
 	// minMissedWorkerCount workers that only the coordinator misses put the fault on it, and so do all of several.
 	minMissedWorkerCount = 4
+	// One worker in workersPerSurvivor that still renews shows that the link to its rack or site works.
+	workersPerSurvivor = 4
 )
 
 // domain is a site, or one rack of it.
@@ -39,6 +41,8 @@ type workerState struct {
 	// domains has the worker's site, and then its rack if it has one.
 	domains  []*domainState
 	isProbed bool
+	// mayBeCutOff is set if the suspect's mass failure may be an outage of a link or an overload, either of which can end.
+	mayBeCutOff bool
 	// minProbeTime lets other suspects into the sample once this one has answered.
 	minProbeTime time.Duration
 }
@@ -88,6 +92,11 @@ func (s *domainState) isMassFailure() bool {
 	return s.suspectCount >= max(minMassFailureCount, s.workerCount/100)
 }
 
+// mayBeCutOff reports whether a mass failure has left too few workers of the domain to show that its link works.
+func (s *domainState) mayBeCutOff() bool {
+	return s.isMassFailure() && (s.workerCount-s.suspectCount)*workersPerSurvivor < s.workerCount
+}
+
 // listServersAndWorkers returns all members.
 func (d *Detector) listServersAndWorkers() []*memberState {
 	return slices.Concat(d.members, d.workers.members)
@@ -128,8 +137,11 @@ func (d *Detector) updateWorkerSuspects() (suspects []*memberState) {
 			m.domains[0].probedCount++
 		}
 	}
+	// The members of a new term are still connecting.
+	isCoordinatorLate := d.backlog.delay > 0 || d.areVotersStarved() || d.quorumTime < d.timing.timeout
 	for _, m := range suspects {
 		m.isLateWithOthers = m.isLateWithOthers || slices.ContainsFunc(m.domains, (*domainState).isMassFailure)
+		m.mayBeCutOff = m.isLateWithOthers && (m.mayBeCutOff || isCoordinatorLate || slices.ContainsFunc(m.domains, (*domainState).mayBeCutOff))
 	}
 	// Each site gets a share, also if another has filled the sample.
 	for _, m := range suspects {
@@ -186,14 +198,17 @@ func (d *Detector) hasFailedProbes(m *memberState, results tally) bool {
 	return results.isMajority(results.failedCount) && (own == nil || !own.isReached())
 }
 
-// getWorkerMaxAge returns the age from which m can be declared dead. After a common cause that is later, and later
-// still while other workers of its rack or site return.
+// getWorkerMaxAge returns the age from which m can be declared dead. After a common cause that can end, it is later.
+// It is also later while other workers of its rack or site return.
 func (d *Detector) getWorkerMaxAge(m *memberState) time.Duration {
 	if !m.isLateWithOthers {
 		return m.getMaxAge()
 	}
 	intervals := newTiming(m.FailureTimeout)
-	maxAge := intervals.workerOutage
+	maxAge := m.getMaxAge()
+	if m.mayBeCutOff {
+		maxAge = intervals.workerOutage
+	}
 	for _, state := range m.domains {
 		maxAge = max(maxAge, min(state.returnDeadline-m.leaseTime, intervals.maxWorkerOutage))
 	}
