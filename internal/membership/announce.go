@@ -12,8 +12,11 @@ import (
 // handshake, and all at once would delay the heartbeats into the next election.
 const maxAnnouncementCount = 160
 
-// announcement is a new coordinator's progress in calling every node that it knows.
-type announcement struct {
+// announcer is the part of a new coordinator that calls every node that it knows.
+type announcer struct {
+	coordinator *coordinator
+	// The seeds are next called at seedTime.
+	seedTime time.Duration
 	// isPending has the addresses that are neither called nor heard yet. They get no
 	// update and cannot time out. queue has them in order, among some that were heard.
 	queue     []string
@@ -22,13 +25,14 @@ type announcement struct {
 	deadlines map[string]time.Duration
 }
 
-func (a *announcement) noteAnswer(address string) {
+func (a *announcer) noteAnswer(address string) {
 	delete(a.isPending, address)
 	delete(a.deadlines, address)
 }
 
-func (c *coordinator) startAnnouncement() {
-	a := announcement{isPending: map[string]bool{}, deadlines: map[string]time.Duration{}}
+func (a *announcer) startAnnouncement() {
+	c := a.coordinator
+	a.isPending, a.deadlines = map[string]bool{}, map[string]time.Duration{}
 	add := func(address string) {
 		if !a.isPending[address] {
 			a.queue, a.isPending[address] = append(a.queue, address), true
@@ -46,12 +50,11 @@ func (c *coordinator) startAnnouncement() {
 	for _, node := range slices.Sorted(maps.Keys(c.addresses)) {
 		add(c.addresses[node])
 	}
-	c.announcement = a
 }
 
 // continueAnnouncement runs at least once for each quorum check, and slows down while those are slow.
-func (c *coordinator) continueAnnouncement() {
-	a := &c.announcement
+func (a *announcer) continueAnnouncement() {
+	c := a.coordinator
 	if len(a.queue) == 0 {
 		return
 	}
@@ -69,7 +72,7 @@ func (c *coordinator) continueAnnouncement() {
 		a.deadlines[address] = c.now + 2*c.timing.renewal
 		c.send(&Message{To: replicated.Peer{Address: address}, Update: &update{Term: c.term}})
 		if member := c.findMemberAt(address); member != nil {
-			if c.countsFromCall(member) {
+			if a.countsFromCall(member) {
 				c.detector.DeferSuspicion(c.now, member.ID)
 			}
 			if c.sessions[member.ID].callTime = c.now; member.IsWorker() { // Most of them may have vanished.
@@ -82,16 +85,18 @@ func (c *coordinator) continueAnnouncement() {
 
 // countsFromCall reports whether the timeout of member starts only with its call. The calls of vanished workers are
 // slow, and must not delay their verdict. Workers that are merely late answer the probes, and ask the voters themselves.
-func (c *coordinator) countsFromCall(member *replicated.Record) bool {
+func (a *announcer) countsFromCall(member *replicated.Record) bool {
+	c := a.coordinator
 	return !member.IsWorker() || c.now < c.startTime+c.timing.renewal
 }
 
 // announceToSeeds lets joining nodes find a coordinator that none of the seeds knows.
-func (c *coordinator) announceToSeeds() {
-	if c.now < c.announceTime {
+func (a *announcer) announceToSeeds() {
+	c := a.coordinator
+	if c.now < a.seedTime {
 		return
 	}
-	c.announceTime = c.now + c.timing.renewal
+	a.seedTime = c.now + c.timing.renewal
 	isInformed := func(address string) bool {
 		member := c.findMemberAt(address)
 		return address == c.config.Address ||

@@ -69,16 +69,12 @@ type coordinator struct {
 	restartDeadline time.Duration
 	needsEpoch      bool
 	policyPaused    bool
-	announceTime    time.Duration
-	announcement    announcement
-	// silenceChecks is ordered by start time. The last view of this term was committed at viewTime.
-	silenceChecks []silenceCheck
-	viewTime      time.Duration
+	// The last view of this term was committed at viewTime.
+	viewTime time.Duration
 
-	// changes and deltas are without secrets. deltas is indexed by the
-	// number of changes that a delta has, which is zero for the whole state.
-	changes []*replicated.Change
-	deltas  map[uint64]*sharedDelta
+	announcer announcer
+	silences  silenceChecker
+	updates   updateSource
 	// shardless lists the members whose shards this coordinator has moved away for memory.
 	shardless []view.MemberID
 	workers   workerPlanner
@@ -158,10 +154,11 @@ func (m *Machine) startCoordinator() {
 		Machine: m, term: m.replica.leaderTerm, startTime: m.now, confirmedTime: m.now,
 		sessions: map[view.MemberID]*session{}, joins: map[uint32]*pendingJoin{},
 		voterContacts:   map[uint64]voterContact{},
-		witnessContacts: map[uint32]witnessContact{}, deltas: map[uint64]*sharedDelta{},
-		detector: detector.New(m.config.Node, m.config.FailureTimeout, m.now),
+		witnessContacts: map[uint32]witnessContact{},
+		detector:        detector.New(m.config.Node, m.config.FailureTimeout, m.now),
 	}
 	m.coordinator, c.workers, c.jobReporters = c, workerPlanner{coordinator: c, roundDeadline: m.now + m.config.FailureTimeout}, map[view.MemberID]*session{}
+	c.announcer, c.silences = announcer{coordinator: c}, silenceChecker{coordinator: c}
 	m.replica.quorumDeadline = m.now + m.replica.getQuorumTimeout()
 	m.logger.Info("became the coordinator", "term", c.term)
 	current := c.getState()
@@ -193,7 +190,7 @@ func (m *Machine) startCoordinator() {
 	c.applyResumption()
 	c.repeatLostRemovals()
 	c.noteReportedFences(m.fencedIncarnations)
-	c.startAnnouncement()
+	c.announcer.startAnnouncement()
 }
 
 func (m *Machine) stopCoordinator() {
@@ -249,7 +246,7 @@ func (c *coordinator) handleRenewal(message *Message) {
 		return // A later term has begun.
 	}
 	if member == nil || member.Node != message.From.Node || member.Incarnation != message.Incarnation {
-		c.reply(message, &Message{Update: c.newUpdate(r.Version)})
+		c.reply(message, &Message{Update: c.updates.newUpdate(c.term, r.Version, c.getState())})
 		return
 	}
 	s := c.sessions[r.ID]
@@ -269,7 +266,7 @@ func (c *coordinator) handleRenewal(message *Message) {
 		c.planSoon(c.now)
 	}
 	c.needsEpoch, c.hasSurvivor = c.needsEpoch || needsEpoch, true
-	c.announcement.noteAnswer(member.Address)
+	c.announcer.noteAnswer(member.Address)
 	c.detector.RecordRenewal(c.now, r.ID, detector.Renewal{
 		HasLease: r.LeaseLeft > 0 || r.IsLeaving, IsStalled: r.IsStalled, IsStarved: r.IsStarved,
 		HeldLocks: r.Report.HeldLocks, Unreachable: r.Report.Unreachable, PauseDuration: r.PauseDuration,
@@ -280,7 +277,7 @@ func (c *coordinator) handleRenewal(message *Message) {
 	}
 	c.noteReportedFences(r.FencedIncarnations)
 	c.handleServiceRequest(member, r.Service)
-	c.startSilenceChecks(r.Suspects...)
+	c.silences.startChecks(r.Suspects...)
 	c.waiting = append(c.waiting, waitingRenewal{id: r.ID, renewal: r, receiptTime: c.now})
 	c.needsCheck = c.needsCheck || r.LeaseLeft < member.FailureTimeout/2
 }
@@ -336,7 +333,7 @@ func (c *coordinator) runTimers() {
 		c.startQuorumCheck()
 	}
 	c.wakeAt(c.checkTime)
-	c.continueAnnouncement()
+	c.announcer.continueAnnouncement()
 	if c.isProposing {
 		return
 	}
@@ -345,7 +342,7 @@ func (c *coordinator) runTimers() {
 		c.minPlanTime = c.now + scaleInterval(c.timing.retry, len(c.sessions)) // A plan visits every member.
 		c.updateRestartDeadline()
 		c.redialMembers()
-		c.announceToSeeds()
+		c.announcer.announceToSeeds()
 		c.queryWitnesses()
 		c.examinePredecessors()
 		c.startJobs()

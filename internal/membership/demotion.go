@@ -71,7 +71,7 @@ func (c *coordinator) selectDemotions(d *draft) []*replicated.Record {
 	hasResponsiveMember, isInOneRack := false, true
 	for index := range d.Members {
 		member := &d.Members[index]
-		switch check := c.findSilenceCheck(member.ID); {
+		switch check := c.silences.findCheck(member.ID); {
 		case c.isFromBeforeRestart(member):
 			return nil
 		case member.IsDemoted():
@@ -102,15 +102,15 @@ func (c *coordinator) selectDemotions(d *draft) []*replicated.Record {
 // adds each that leaves the coordinator's ping unanswered.
 func (c *coordinator) selectConfirmed(silent []*replicated.Record) []*replicated.Record {
 	isConfirmed := slices.ContainsFunc(silent, func(member *replicated.Record) bool {
-		check := c.findSilenceCheck(member.ID)
+		check := c.silences.findCheck(member.ID)
 		return check != nil && check.isConfirmed() && c.disk.durableSerial >= check.diskSerial
 	})
 	return slices.DeleteFunc(silent, func(member *replicated.Record) bool {
 		if member.Stage != replicated.StageAlive {
 			return false
 		}
-		c.startSilenceChecks(member.ID) // No member may have reported it.
-		return !isConfirmed || !c.findSilenceCheck(member.ID).isSilent() || member.HasPredecessor()
+		c.silences.startChecks(member.ID) // No member may have reported it.
+		return !isConfirmed || !c.silences.findCheck(member.ID).isSilent() || member.HasPredecessor()
 	})
 }
 

@@ -123,7 +123,7 @@ func (c *coordinator) detectFailures() {
 		c.detector.SetReplaceable(member.ID, isReplaceable(member))
 		if c.now < c.getRestartDeadline(member)-member.FailureTimeout {
 			c.detector.ClearSuspicion(c.now, member.ID) // The deadline may have moved.
-		} else if c.announcement.isPending[member.Address] && c.countsFromCall(member) {
+		} else if c.announcer.isPending[member.Address] && c.announcer.countsFromCall(member) {
 			c.detector.DeferSuspicion(c.now, member.ID)
 		}
 	}

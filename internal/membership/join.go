@@ -36,7 +36,7 @@ func (c *coordinator) handleJoin(message *Message) {
 			return
 		}
 	}
-	c.announcement.noteAnswer(message.From.Address)
+	c.announcer.noteAnswer(message.From.Address)
 	member := current.FindNode(node)
 	isAdmitted := member != nil && member.Incarnation == message.Incarnation
 	if isAdmitted && member.Stage == replicated.StageAlive && !c.isWitnessed(member) {
@@ -51,7 +51,7 @@ func (c *coordinator) handleJoin(message *Message) {
 		return
 	}
 	if current.FindDeparture(node, message.Incarnation) != nil {
-		c.reply(message, &Message{Update: c.newUpdate(0)})
+		c.reply(message, &Message{Update: c.updates.newUpdate(c.term, 0, c.getState())})
 		return
 	}
 	join := &pendingJoin{Message: message, receiptTime: c.now, firstReceiptTime: c.now}

@@ -283,7 +283,7 @@ func (m *Machine) Run() Output {
 		}
 		if m.coordinator != nil {
 			m.coordinator.runTimers()
-			m.coordinator.runSilenceChecks()
+			m.coordinator.silences.runTimers()
 		}
 		m.runShutdownTimers()
 		m.member.runTimers()

@@ -6,45 +6,15 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
-// retainedChangeCount changes are kept for members that lag; others get the whole state.
-const retainedChangeCount = 64
-
-// newUpdate returns the update that brings a node from version to the current state.
-func (c *coordinator) newUpdate(version uint64) *update {
-	current := c.getState()
-	changeCount := current.Version - version
-	if changeCount == 0 {
-		return &update{Term: c.term}
-	}
-	if version == 0 || changeCount > uint64(len(c.changes)) {
-		changeCount = 0
-	}
-	delta := c.deltas[changeCount]
-	if delta == nil {
-		delta = &sharedDelta{update: update{Changes: slices.Clip(c.changes[len(c.changes)-int(changeCount):])}}
-		if changeCount == 0 {
-			delta.update = update{State: new(*current)}
-			delta.update.State.Members = replicated.RemoveSecrets(current.Members)
-			delta.update.State.Workers = replicated.RemoveSecrets(current.Workers)
-		}
-		c.deltas[changeCount] = delta
-	}
-	u := &update{Term: c.term, State: delta.update.State, Changes: delta.update.Changes}
-	if current.CountMembers() > smallClusterSize {
-		u.shared = delta
-	}
-	return u
-}
-
 func (c *coordinator) sendUpdate(member *replicated.Record, lease *grant) {
-	if member.Stage == replicated.StageAlive && !c.isWitnessed(member) || c.announcement.isPending[member.Address] {
+	if member.Stage == replicated.StageAlive && !c.isWitnessed(member) || c.announcer.isPending[member.Address] {
 		return
 	}
 	s := c.sessions[member.ID]
 	u := &update{Term: c.term}
 	isDeferred := member.IsWorker() && s.sentVersion >= s.neededVersion && c.now < s.deferralDeadline
 	if s.sentVersion != c.getState().Version && !isDeferred {
-		u = c.newUpdate(s.sentVersion)
+		u = c.updates.newUpdate(c.term, s.sentVersion, c.getState())
 		s.deferralDeadline = c.now + ScaleBoundedInterval(c.config.FailureTimeout/2, len(c.sessions))
 		if s.sentVersion = c.getState().Version; s.awaitedVersion == 0 {
 			s.awaitedVersion, s.stateSendTime = s.sentVersion, c.now
@@ -89,16 +59,12 @@ func (c *coordinator) pushChange(previous *replicated.State, applied *replicated
 // publishChange sends the change that led from previous to the current state.
 func (c *coordinator) publishChange(previous *replicated.State, applied *replicated.Change) {
 	c.isProposing = false
-	clear(c.deltas)
+	c.updates.addChange(applied)
 	c.planSoon(c.now)
 	c.logChange(previous, applied)
 	if applied.Epoch != previous.Epoch {
 		c.noteView(applied)
 	}
-	public := *applied
-	public.Members = replicated.RemoveSecrets(applied.Members)
-	c.changes = append(c.changes[max(0, len(c.changes)-retainedChangeCount):], &public)
-
 	for _, departed := range applied.Departures {
 		if previous.FindMember(departed.ID) == nil {
 			continue // A predecessor has no session.

@@ -38,7 +38,7 @@ func getHost(address string) string {
 // Only then can a joiner on another host be its machine.
 func (c *coordinator) hasChangedAddress(member *replicated.Record, join *pendingJoin) bool {
 	return join.From.Address != member.Address && c.isFromBeforeRestart(member) &&
-		!c.announcement.isPending[member.Address] && c.now >= c.startTime+c.timing.election
+		!c.announcer.isPending[member.Address] && c.now >= c.startTime+c.timing.election
 }
 
 // mayRunBesideClone reports whether member may still have a lease although join claims a reboot.

@@ -73,7 +73,7 @@ func (c *coordinator) handleServiceRequest(member *replicated.Record, request se
 		return
 	}
 	s.serviceTime, s.answeredDemotionEpoch, s.isReported = c.now, request.DemotedEpoch, false
-	c.endSilenceCheck(member.ID)
+	c.silences.endCheck(member.ID)
 	if member.IsDemoted() {
 		c.planSoon(c.now)
 	} else if request.IsActive && c.checkTime-c.now > request.ServiceLeaseLeft/2 {

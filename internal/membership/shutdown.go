@@ -171,7 +171,7 @@ func (c *coordinator) monitorSuspendedMembers() {
 		switch {
 		case s.isRenewing(c.now, member.FailureTimeout):
 			c.detector.ResetSuspicion(c.now, member.ID)
-		case member.IsIdle && isSilent && !c.announcement.isPending[member.Address]:
+		case member.IsIdle && isSilent && !c.announcer.isPending[member.Address]:
 			c.decideDeath(member, "it was idle and does not answer")
 		}
 	}

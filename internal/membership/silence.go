@@ -96,7 +96,7 @@ func (m *Machine) handleSilenceMessage(message *Message) bool {
 	case message.PingAnswer != nil:
 		m.finishPings(false, func(p pendingPing) bool { return p.request.PingRequest.Target.ID == message.PingAnswer.ID })
 		if c != nil {
-			c.endSilenceCheck(message.PingAnswer.ID)
+			c.silences.endCheck(message.PingAnswer.ID)
 		}
 	case message.PingRequest != nil:
 		ping := pendingPing{request: message, deadline: m.now + m.timing.observerPing}
@@ -106,9 +106,9 @@ func (m *Machine) handleSilenceMessage(message *Message) bool {
 		m.pings = append(m.pings, ping)
 		m.sendPing(message.PingRequest.Target)
 	case message.PingReport != nil && c != nil:
-		c.handlePingReport(message.From.Node, message.PingReport)
+		c.silences.handlePingReport(message.From.Node, message.PingReport)
 	case len(message.Suspects) > 0 && c != nil:
-		c.startSilenceChecks(message.Suspects...)
+		c.silences.startChecks(message.Suspects...)
 	default:
 		return false
 	}
@@ -147,11 +147,19 @@ func (m *Machine) runPingTimers() {
 	}
 }
 
-func (c *coordinator) findSilenceCheck(id view.MemberID) *silenceCheck {
-	return replicated.FindFirst(c.silenceChecks, func(check *silenceCheck) bool { return check.Target.ID == id })
+// silenceChecker is the part of a coordinator that pings the reported servers.
+type silenceChecker struct {
+	coordinator *coordinator
+	// checks is ordered by start time.
+	checks []silenceCheck
 }
 
-func (c *coordinator) startSilenceChecks(suspects ...view.MemberID) {
+func (s *silenceChecker) findCheck(id view.MemberID) *silenceCheck {
+	return replicated.FindFirst(s.checks, func(check *silenceCheck) bool { return check.Target.ID == id })
+}
+
+func (s *silenceChecker) startChecks(suspects ...view.MemberID) {
+	c := s.coordinator
 	for _, id := range suspects {
 		member := c.getState().FindMember(id)
 		if member != nil && member.IsWorker() {
@@ -159,10 +167,10 @@ func (c *coordinator) startSilenceChecks(suspects ...view.MemberID) {
 			continue
 		}
 		if c.config.DisablesDemotion || member == nil || member.IsDemoted() || c.sessions[id].deathCause != "" ||
-			c.announcement.isPending[member.Address] || c.isFromBeforeRestart(member) || c.findSilenceCheck(id) != nil {
+			c.announcer.isPending[member.Address] || c.isFromBeforeRestart(member) || s.findCheck(id) != nil {
 			continue
 		}
-		c.silenceChecks = append(c.silenceChecks, silenceCheck{
+		s.checks = append(s.checks, silenceCheck{
 			pingRequest: pingRequest{Target: newProbeTarget(member), StartTime: c.now},
 			expiryTime:  max(c.now, c.getServiceExpiryTime(member)) + c.timing.renewal,
 		})
@@ -170,57 +178,61 @@ func (c *coordinator) startSilenceChecks(suspects ...view.MemberID) {
 	}
 }
 
-// endSilenceCheck records an answer. The check stays until its first timeout, which limits the rate of pings.
-func (c *coordinator) endSilenceCheck(id view.MemberID) {
-	if check := c.findSilenceCheck(id); check != nil {
+// endCheck records an answer. The check stays until its first timeout, which limits the rate of pings.
+func (s *silenceChecker) endCheck(id view.MemberID) {
+	if check := s.findCheck(id); check != nil {
 		check.isAnswered = true
-		c.planIfConfirmed()
+		s.planIfConfirmed()
 	}
 }
 
 // planIfConfirmed has a demotion planned if the checks confirm a silence, and show none outside that member's rack or remote site.
-func (c *coordinator) planIfConfirmed() {
-	confirmed := replicated.FindFirst(c.silenceChecks, (*silenceCheck).isConfirmed)
-	if confirmed != nil && !slices.ContainsFunc(c.silenceChecks, func(check silenceCheck) bool {
-		return check.isSilent() && !c.mayFailTogether(check.Target.ID, confirmed.Target.ID)
+func (s *silenceChecker) planIfConfirmed() {
+	c := s.coordinator
+	confirmed := replicated.FindFirst(s.checks, (*silenceCheck).isConfirmed)
+	if confirmed != nil && !slices.ContainsFunc(s.checks, func(check silenceCheck) bool {
+		return check.isSilent() && !s.mayFailTogether(check.Target.ID, confirmed.Target.ID)
 	}) {
 		c.planSoon(c.now)
 	}
 }
 
 // mayFailTogether reports whether two members are the same, share a rack, or share a site other than the primary one.
-func (c *coordinator) mayFailTogether(firstID, secondID view.MemberID) bool {
+func (s *silenceChecker) mayFailTogether(firstID, secondID view.MemberID) bool {
+	c := s.coordinator
 	first, second := c.getState().FindMember(firstID), c.getState().FindMember(secondID)
 	return first != nil && second != nil && (first.SharesRack(&second.Member) || first.Site != "" && first.Site == second.Site)
 }
 
 // checkFailureDomain pings the servers that may have failed together with a silent one, so that one view demotes them all.
-func (c *coordinator) checkFailureDomain(silentID view.MemberID) {
+func (s *silenceChecker) checkFailureDomain(silentID view.MemberID) {
+	c := s.coordinator
 	for index := range c.getState().Members {
-		if member := &c.getState().Members[index]; (member.Rack != "" || member.Site != "") && c.mayFailTogether(member.ID, silentID) {
-			c.startSilenceChecks(member.ID)
+		if member := &c.getState().Members[index]; (member.Rack != "" || member.Site != "") && s.mayFailTogether(member.ID, silentID) {
+			s.startChecks(member.ID)
 			c.wakeAt(c.now + c.timing.ping)
 		}
 	}
 }
 
-func (c *coordinator) handlePingReport(observer uint32, report *pingReport) {
-	switch check := c.findSilenceCheck(report.ID); {
+func (s *silenceChecker) handlePingReport(observer uint32, report *pingReport) {
+	switch check := s.findCheck(report.ID); {
 	case check == nil || check.StartTime != report.StartTime:
 	case report.IsSilent:
 		check.pendingNodes = slices.DeleteFunc(check.pendingNodes, func(node uint32) bool { return node == observer })
-		c.planIfConfirmed()
+		s.planIfConfirmed()
 	default:
-		c.endSilenceCheck(report.ID)
+		s.endCheck(report.ID)
 	}
 }
 
-func (c *coordinator) runSilenceChecks() {
-	c.silenceChecks = slices.DeleteFunc(c.silenceChecks, func(check silenceCheck) bool {
+func (s *silenceChecker) runTimers() {
+	c := s.coordinator
+	s.checks = slices.DeleteFunc(s.checks, func(check silenceCheck) bool {
 		return c.now >= check.expiryTime || check.isAnswered && c.now >= check.StartTime+c.timing.ping
 	})
-	for index := range c.silenceChecks {
-		check := &c.silenceChecks[index]
+	for index := range s.checks {
+		check := &s.checks[index]
 		switch deadline := check.StartTime + c.timing.ping; {
 		case check.isAnswered || check.isOverdue:
 		case c.now < deadline:
@@ -228,14 +240,15 @@ func (c *coordinator) runSilenceChecks() {
 		default:
 			check.isOverdue = true
 			if index < maxObservedCount { // The earlier checks are overdue too.
-				c.requestPings(check)
-				c.checkFailureDomain(check.Target.ID)
+				s.requestPings(check)
+				s.checkFailureDomain(check.Target.ID)
 			}
 		}
 	}
 }
 
-func (c *coordinator) requestPings(check *silenceCheck) {
+func (s *silenceChecker) requestPings(check *silenceCheck) {
+	c := s.coordinator
 	for _, node := range c.detector.ListObservers() {
 		if peer := c.findPeer(node); node != c.config.Node && peer.Address != check.Target.Address {
 			check.pendingNodes = append(check.pendingNodes, node)

@@ -108,7 +108,7 @@ func (p *workerPlanner) planDemotions(d *draft) {
 			if s.answeredDemotionEpoch == worker.DemotedEpoch && s.deathCause == "" {
 				worker.PromotedEpoch, worker.DemotionUnixMilli = d.WorkerVersion+1, 0
 			}
-		case !mayDemote || c.announcement.isPending[worker.Address]:
+		case !mayDemote || c.announcer.isPending[worker.Address]:
 		case c.now >= p.getDemotionTime(worker, s):
 			worker.DemotedEpoch, worker.DemotionUnixMilli = d.WorkerVersion+1, c.config.GetWallTime().UnixMilli()
 			s.demotionTime, s.proposedDemotionEpoch = c.now, worker.DemotedEpoch
