@@ -122,8 +122,8 @@ func newBenchCommand() *cobra.Command {
 	addFenceTimingFlags(flags, &options.Cluster.FenceTiming)
 	flags.StringVar((*string)(&options.Failure), "failure", "",
 		"what happens to the heavy master (default kill) or to lost nodes (default freeze): kill, freeze, stall or none")
-	flags.Float64Var(&options.LostFraction, "lost-fraction", bench.DefaultLostFraction,
-		"`fraction` of the workers that fails in fleet-loss")
+	flags.Float64Var(&options.LostFraction, "lost-fraction", 0,
+		fmt.Sprintf("`fraction` of the workers that fails in fleet-loss (default %g) or rack-loss", bench.DefaultLostFraction))
 	flags.BoolVar(&options.AddsNode, "join", false, "start one more node after a quarter of the measurement")
 	flags.StringSliceVar(&options.Faults, "faults", nil,
 		"faults to inject: all, or any of "+strings.Join(bench.ListFaults(), ", "))

@@ -187,6 +187,8 @@ func writeEngineMetrics(w metricWriter, statistics *wire.EngineStatistics) {
 	w.writeGauge("loftlock_mastered_groups", "Groups that the node masters.", float64(statistics.MasteredGroups))
 	w.writeGauge("loftlock_mastered_resources", "Resources that the node masters.", float64(statistics.MasteredResources))
 	w.writeGauge("loftlock_directory_entries", "Groups in the node's directory shards.", float64(statistics.DirectoryEntries))
+	w.writeGauge("loftlock_backup_shards", "Other nodes' directory shards of which the node has a complete backup.", float64(statistics.BackupShards))
+	w.writeGauge("loftlock_backup_entries", "Groups in the node's copies of other nodes' directory shards.", float64(statistics.BackupEntries))
 	w.writeGauge("loftlock_held_locks", "Locks that the node's clients hold.", float64(statistics.HeldLocks))
 	w.writeGauge("loftlock_pending_requests", "Unanswered requests of the node's clients.", float64(statistics.PendingRequests))
 	w.writeCounter("loftlock_operations_total", "Locks, conversions and releases of the node's clients.", float64(statistics.OperationCount))

@@ -78,15 +78,16 @@ func ChooseBackups(previous []Backup, shards []Shard, members []Member, dead []M
 // chooseArbiter prefers a third failure domain, and then the current arbiter. It returns zero if there is no candidate.
 func (c *backupChooser) chooseArbiter(shardIndex int, owner, backup, current MemberID) (chosen MemberID) {
 	isEligible := func(id MemberID) bool { return c.byID[id] != nil && id != backup && c.domains[id] != c.domains[owner] }
+	isBest := func(id MemberID) bool { return c.domains[id] != c.domains[backup] || c.domainCount <= 2 }
 	if isEligible(current) {
-		if chosen = current; c.domains[current] != c.domains[backup] {
+		if chosen = current; isBest(current) {
 			return chosen
 		}
 	}
 	for position := range c.quotas {
 		switch id := c.quotas[(shardIndex+position)%len(c.quotas)].id; {
 		case !isEligible(id):
-		case c.domains[id] != c.domains[backup]:
+		case isBest(id):
 			return id
 		case chosen == 0:
 			chosen = id
@@ -125,9 +126,10 @@ func (c *backupChooser) chooseMembers(previous []Backup, shards []Shard, isAnyAb
 }
 
 type backupChooser struct {
-	quotas  []*shardQuota
-	byID    map[MemberID]*shardQuota
-	domains map[MemberID]MemberID
+	quotas      []*shardQuota
+	byID        map[MemberID]*shardQuota
+	domains     map[MemberID]MemberID
+	domainCount int
 	// positions has, by owner, the index in quotas at which the search for its next backup starts.
 	positions map[MemberID]int
 }
@@ -148,7 +150,9 @@ func newBackupChooser(members []Member, dead []MemberID) *backupChooser {
 	}
 	servers = slices.DeleteFunc(servers, func(member Member) bool { return c.byID[member.ID] == nil })
 	for index, domain := range ComputeDomains(servers) {
-		c.domains[servers[index].ID] = domain
+		if c.domains[servers[index].ID] = domain; domain == servers[index].ID {
+			c.domainCount++
+		}
 	}
 	return c
 }

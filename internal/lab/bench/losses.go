@@ -40,13 +40,9 @@ func (o *Options) planLosses() (losses []loss) {
 	switch {
 	case o.Failure == FailureNone:
 	case o.Scenario == workload.RackLoss:
-		losses = []loss{{getOffset(lossStart), topology.ListRack(o.RackCount)}}
+		losses = []loss{{getOffset(lossStart), slices.Concat(topology.ListRack(o.RackCount), o.listLostWorkers())}}
 	case o.Scenario == workload.FleetLoss:
-		losses = []loss{{offset: getOffset(lossStart)}}
-		lostCount := max(1, int(math.Round(o.LostFraction*float64(o.WorkerCount))))
-		for node := o.NodeCount - lostCount + 1; node <= o.NodeCount; node++ {
-			losses[0].nodes = append(losses[0].nodes, node)
-		}
+		losses = []loss{{getOffset(lossStart), o.listLostWorkers()}}
 	case o.Scenario == workload.WorkerChurn:
 		// The first node of each machine stays, and reports the removals to that machine's runner.
 		var candidates []int
@@ -61,6 +57,17 @@ func (o *Options) planLosses() (losses []loss) {
 		}
 	}
 	return losses
+}
+
+func (o *Options) listLostWorkers() (nodes []int) {
+	if o.LostFraction == 0 {
+		return nil
+	}
+	lostCount := max(1, int(math.Round(o.LostFraction*float64(o.WorkerCount))))
+	for node := o.NodeCount - lostCount + 1; node <= o.NodeCount; node++ {
+		nodes = append(nodes, node)
+	}
+	return nodes
 }
 
 // runLosses injects this machine's part of each loss, and waits until the lost nodes are removed.

@@ -42,6 +42,17 @@ func TestLoadProcessesShareTheFateOfTheirNodes(t *testing.T) {
 	}
 }
 
+func TestRackLossIncludesWorkersOnlyOnRequest(t *testing.T) {
+	for fraction, expected := range map[float64]string{0: "7-8", 0.5: "7-8,11-12"} {
+		options := makeOptions(workload.RackLoss, 12)
+		options.WorkerCount, options.LostFraction = 4, fraction
+		requireNoError(t, options.normalize())
+		if nodes := formatNodeRanges(options.planLosses()[0].nodes); nodes != expected {
+			t.Errorf("the lost fraction %g makes nodes %s fail, expected %s", fraction, nodes, expected)
+		}
+	}
+}
+
 func TestChurnSparesTheServersAndTheFirstNodeOfEachHost(t *testing.T) {
 	options := makeOptions(workload.WorkerChurn, 9)
 	options.WorkerCount, options.Duration, options.Schedule = 6, 12*time.Second, new(load.Schedule)

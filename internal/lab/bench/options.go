@@ -59,7 +59,7 @@ type Options struct {
 	// Failure applies to heavy-master, where the default is FailureKill, and to the scenarios with losses, where it
 	// is FailureFreeze.
 	Failure Failure
-	// LostFraction is the part of the workers that fails in fleet-loss. The default is DefaultLostFraction.
+	// LostFraction is the part of the workers that fails in fleet-loss or rack-loss. The default is DefaultLostFraction in the first, and none in the second.
 	LostFraction float64
 	// NodesPerProcess bounds the nodes of one load process. The default is 1, and more in a large cluster.
 	NodesPerProcess int
@@ -151,10 +151,14 @@ func (o *Options) normalizeFailures() (err error) {
 	if o.Faults, err = parseFaults(o.Faults, o.NodeCount); err != nil {
 		return err
 	}
-	o.LostFraction = cmp.Or(o.LostFraction, DefaultLostFraction)
+	if o.Scenario != workload.RackLoss {
+		o.LostFraction = cmp.Or(o.LostFraction, DefaultLostFraction)
+	}
 	switch {
-	case !(o.LostFraction > 0 && o.LostFraction <= 1):
+	case !(o.LostFraction >= 0 && o.LostFraction <= 1):
 		return fmt.Errorf("the lost fraction is %g: expected more than 0 and at most 1", o.LostFraction)
+	case o.Scenario == workload.RackLoss && o.LostFraction > 0 && o.WorkerCount == 0:
+		return fmt.Errorf("the lost fraction is %g, but the worker count is 0", o.LostFraction)
 	case o.NodesPerProcess < 0:
 		return fmt.Errorf("a load process is to drive %d nodes: expected at least 1", o.NodesPerProcess)
 	case o.stopsSingleClients() && (o.NodesPerProcess > 1 || o.Schedule != nil):
