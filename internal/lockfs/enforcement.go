@@ -109,8 +109,9 @@ func (c *accessCall) addNode(id uint64) *accessCall {
 	defer c.dropReference(target)
 	var stat unix.Statx_t
 	var lastLookup lookupResult
+	// The kernel's permission check has made the source's cached attributes current.
 	hasLinks := !target.isDirectory() &&
-		unix.Statx(target.descriptor, "", unix.AT_EMPTY_PATH|c.source.getStatFlags(), unix.STATX_NLINK, &stat) == nil && stat.Nlink > 1
+		unix.Statx(target.descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_NLINK, &stat) == nil && stat.Nlink > 1
 	if call := c.calls.findCall(c.from.threadID); hasLinks && call != nil {
 		lastLookup = call.getState().lastLookup
 	}

@@ -25,6 +25,7 @@ from ._options import LockArguments, LockOptions
 from ._path import Resolution, ResourceName
 from ._request import Request
 from ._resource import Kind, Mode, Name, encode_name
+from ._scope import ScopeRequest, check_scope
 from ._steps import Call, Steps, Wait, run_steps_async
 
 if TYPE_CHECKING:
@@ -69,6 +70,8 @@ class BaseLock(metaclass=_LockType):
         self._encoded_name = encode_name(name)
         self._name = os.fsdecode(self._encoded_name)
         self._options = LockOptions(timeout, mode, thread_local, **options)
+        if self._options.tree or self._options.enforce:
+            check_scope(self._list_files())
         self.timeout = timeout
         self.blocking = self._options.blocking
         self.poll_interval = self._options.poll_interval
@@ -156,6 +159,10 @@ class BaseLock(metaclass=_LockType):
                 raise ValueError(f"{message} {expected[label]!r}")
         return existing
 
+    def _list_files(self) -> list[tuple[bytes, Mode]]:
+        """Return the paths and their modes, unless the names are opaque."""
+        return []
+
     def _create_hold(self, owner: object, is_async: bool) -> Hold:
         return Hold(self._name, self._options, owner, is_async)
 
@@ -212,7 +219,12 @@ class BaseLock(metaclass=_LockType):
                 connection = yield Call(functools.partial(connect_client, *arguments))
             if owner is None and (yield from self._wait_for_shared_hold(connection, hold, task)):
                 return
-            yield from hold.acquire(connection, self._resolve_name)
+            if options.tree or options.enforce:
+                hold.connection = connection
+                acquire_names = functools.partial(hold.acquire, connection, self._resolve_name)
+                yield from ScopeRequest(hold, self._list_files()).acquire(acquire_names)
+            else:
+                yield from hold.acquire(connection, self._resolve_name)
             yield from self._complete_acquisition(hold)
             self._register_hold(hold, async_owner or task)
         except BaseException:

@@ -76,6 +76,7 @@ class Connection:
         self.downgrades: dict[int, Request] = {}  # by handle
         # A listener gets each notification's body, and an empty one when its lock is lost.
         self.listeners: dict[int, Callable[[bytes], None]] = {}  # by handle
+        self.intentions: dict[object, object] = {}  # those that later locks may share, by plan
         self.holds: dict[object, object] = {}  # the Hold of each Grant that is not released
         self.handles: dict[int, GrantedLock] = {}  # An interrupt can leave a released one here.
         self.batches: set[Batch] = set()  # those that may have a lock

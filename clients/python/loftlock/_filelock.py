@@ -86,6 +86,9 @@ class BaseFileLock(BaseLock):
             "on_acquired": self._on_acquired,
         }
 
+    def _list_files(self) -> list[tuple[bytes, Mode]]:
+        return [(self._path, mode) for mode in self._options.modes.values()]
+
     def _resolve_name(self, hold: Hold, is_locked: bool) -> Steps[Resolution]:
         return hold.resolve_file(self._path, is_locked)
 

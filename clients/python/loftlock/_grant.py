@@ -40,6 +40,8 @@ class GrantOptions(Protocol):
     """The part of LockOptions that a Grant uses."""
 
     read_value: bool
+    tree: bool
+    enforce: bool
     byte_range: range | None
     on_blocking: Callable[[Grant, Mode], object] | None
     on_reclaim: Callable[[Grant], object] | None
@@ -54,6 +56,17 @@ class GrantOwner(Protocol):
 
     def extend_grant(self, grant: Grant, mode: Mode, is_try: bool, deadline: float) -> Steps[None]:
         """Lock in `mode` the names that the file of `grant` has gained since it was granted."""
+
+    def extend_intentions(
+        self, grant: Grant, mode: Mode, is_try: bool, deadline: float
+    ) -> Steps[None]:
+        """Take the intentions that `grant` needs in `mode`."""
+
+    def release_coverage(self, confirmation: Request | None) -> None:
+        """Release the guards and the intentions."""
+
+    def has_grant(self) -> bool:
+        """Return whether a grant is not released."""
 
 
 class Grant:
@@ -266,6 +279,8 @@ class Grant:
     def _convert(self, mode: Mode, timeout: float | None, blocking: bool) -> Steps[None]:
         if self._options.byte_range and mode != Mode.PR:
             raise ValueError(f"range lock {self._name!r} converts only to PR, not to {mode.name}")
+        if self._options.tree or self._options.enforce:
+            raise ValueError(f"lock {self._name!r} has tree or enforce, so it cannot be converted")
         flags = _wire.FLAG_TRY if not blocking or timeout == 0 else 0
         deadline = compute_deadline(TRY_TIMEOUT if flags else timeout)
         conversion = object()
@@ -331,13 +346,16 @@ class Grant:
             yield UncancelableWait(self._connection, confirmation, deadline)
 
     def _strengthen_handles(self, mode: Mode, flags: int, deadline: float) -> Steps[None]:
+        with mutex:
+            self._check_held()
+            hold = cast("GrantOwner", self._connection.holds[self])
+        if self._resolution.path:
+            yield from hold.extend_intentions(self, mode, bool(flags), deadline)
         for handle, target in self._list_targets(mode):
             if not handle.mode.covers(target):
                 yield from handle.convert(target, flags, deadline)
         if self._resolution.path:
-            with mutex:
-                self._check_held()
-                hold = cast("GrantOwner", self._connection.holds[self])
+            self._check_held()
             yield from hold.extend_grant(self, mode, bool(flags), deadline)
         self._update_sequence()
 
@@ -406,6 +424,9 @@ def release_grants(grants: list[Grant], confirm: bool) -> Steps[None]:
     connection = first._connection
     # The first name goes last, so that its next holder finds the others free.
     handles = [handle for grant in grants for handle in reversed(grant._handles)]
+    hold = cast("GrantOwner | None", next(filter(None, map(connection.holds.get, grants)), None))
+    hold = hold if first._resolution.path else None
+    coverage_confirmation = Request() if confirm and hold else None
     try:
         if first._resolution.volume.is_cached:
             yield from max(grants, key=lambda grant: grant.mode.covers(Mode.CW))._flush_file()
@@ -421,6 +442,8 @@ def release_grants(grants: list[Grant], confirm: bool) -> Steps[None]:
             if connection.close_reason:
                 return
             confirmations = [handle.append_unlock(confirm) for handle in handles]
+            if hold and not hold.has_grant():
+                hold.release_coverage(coverage_confirmation)
             if not (confirm and any(confirmations)):
                 connection.flush_output()
                 if connection.close_reason:
@@ -430,8 +453,12 @@ def release_grants(grants: list[Grant], confirm: bool) -> Steps[None]:
             yield Wait(connection, confirmation, math.inf)
             if not confirmation.answer:
                 raise first._primary.create_loss_error()
+        while coverage_confirmation and connection.rearm_confirmation(coverage_confirmation):
+            yield Wait(connection, coverage_confirmation, math.inf)
     except BaseException:
         discard_handles(connection, handles)
+        if hold and not hold.has_grant():
+            hold.release_coverage(None)
         for grant in grants:
             grant._forget()
         raise

@@ -10,7 +10,7 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, cast
 
 from . import _wire
@@ -28,8 +28,11 @@ from ._errors import (
 )
 from ._grant import Grant, release_grants
 from ._handle import LockRequest, wait_or_cancel
+from ._intention import Intentions, list_intentions
 from ._interrupts import mutex, reraise_interrupt, run_atomically
+from ._job import Member, find_file_job, is_in_job
 from ._links import LinkSearch, add_links
+from ._nameset import NameSet
 from ._options import LockOptions
 from ._path import Resolution, ResourceName, resolve_path
 from ._request import Request
@@ -78,6 +81,9 @@ class Hold:
         self.poll_interval = options.poll_interval
         self.cancel_check: Callable[[], bool] | None = None
         self.requests: list[LockRequest] = []  # one for each name, or for the leading ones
+        self.intentions: list[Intentions] = []
+        self.guards: list[NameSet] = []  # of `tree` and `enforce`
+        self._job_lockspace = b""  # replaces that of each name, unless it is empty
         self._searched_links: tuple[int, int, int] | None = None  # see Resolution.get_links
         self._link_names: dict[bytes, bool] = {}
         self.connection: Connection
@@ -104,8 +110,9 @@ class Hold:
             yield from self._add_locked_links(resolution)
         try:
             while len(self.requests) < len(resolution.names):
-                for name in resolution.names[len(self.requests) :]:
-                    yield from self._acquire_name_or_link(name)
+                if not resolution.path or (yield from self._begin_file(resolution)):
+                    for name in resolution.names[len(self.requests) :]:
+                        yield from self._acquire_name_or_link(name)
                 yield from self._revalidate_caches()
                 # The previous holder may have created or replaced the file.
                 if resolution.path:
@@ -122,6 +129,97 @@ class Hold:
                 grant._activate([request.handles[index] for request in self.requests], resolution)
                 connection.holds[grant] = self
         resolution.pin = None  # The grants keep it.
+
+    def _begin_file(self, resolution: Resolution) -> Steps[bool]:
+        """Take the intentions and the next name, or return false without any name after a wait."""
+        if is_in_job():
+            lockspace = yield from find_file_job(self, resolution, self.options.modes)
+            if lockspace != self._job_lockspace:
+                self._job_lockspace = lockspace
+                yield from self._release_names(0)
+        plan = list_intentions(resolution, _select_intention_mode(self.options.modes.values()))
+        if not plan or (self.intentions and self.intentions[0].plan == plan):
+            return True
+        self.release_coverage(None)
+        intentions = Intentions.request(self, plan)
+        # The name is requested before the answers arrive, which saves their round trip.
+        yield from self._acquire_name_or_link(resolution.names[len(self.requests)])
+        if (yield from intentions.wait_for_answers(self)):
+            return True
+        if self.requests[-1].handles[0].path & _wire.PATH_QUEUED:  # The conflict may have ended.
+            intentions.send_requests()
+            if (yield from intentions.wait_for_answers(self)):
+                return True
+        yield from self._release_names(0)
+        yield from intentions.resolve_conflicts(self)
+        return False
+
+    def extend_intentions(
+        self, grant: Grant, mode: Mode, is_try: bool, deadline: float
+    ) -> Steps[None]:
+        """Take the intentions that `grant` needs in `mode`."""
+        plan = list_intentions(grant._resolution, mode)
+        if not plan or any(intentions.plan == plan for intentions in self.intentions):
+            return
+        waiter = Hold(self.name, self.options, self.owner, get_current_task() is not None)
+        waiter.connection, waiter.is_try, waiter.deadline = self.connection, is_try, deadline
+        intentions = Intentions.request(waiter, plan)
+        try:
+            yield from intentions.resolve_conflicts(waiter)
+            with mutex:
+                grant._check_held()
+                run_atomically((self.intentions.append, intentions), (intentions.users.add, self))
+        finally:
+            waiter.release_coverage(None)
+
+    def release_coverage(self, confirmation: Request | None) -> None:
+        """Release the guards and the intentions. `confirmation` is shared by all of them."""
+        with mutex:
+            for names in self.guards:
+                names.abandon(confirmation)
+            for intentions in self.intentions:
+                intentions.release(self, confirmation)
+            self.guards, self.intentions = [], []
+
+    def create_member_hold(self, member: Member, flags: int, timeout: float) -> Hold:
+        """Return a Hold that requests one intention or guard on behalf of this one."""
+        options = LockOptions(-1, member.mode, True, member.kind, labels=self.options.labels)
+        options.flags |= flags
+        hold = Hold(self.name, options, self.owner, self.is_async)
+        hold.connection, hold.resolution = self.connection, Resolution([])
+        hold.is_try, hold._waiter = bool(flags & _wire.FLAG_TRY), self._waiter
+        hold.deadline = min(self.deadline, time.monotonic() + timeout)
+        hold.poll_interval, hold.cancel_check = self.poll_interval, self.cancel_check
+        return hold
+
+    def try_acquire_member(self, member: Member) -> Steps[bool]:
+        """Return false after a conflict or a timeout; see `create_member_hold`."""
+        try:
+            yield from self._acquire_name(ResourceName(member.lockspace, member.name))
+        except Timeout:
+            self.abandon()
+            return False
+        return True
+
+    def wait_for_batch(self, batch: Request) -> Steps[None]:
+        """Wait for the answers to try-locks."""
+        while True:
+            poll_time = time.monotonic() + self.poll_interval if self.cancel_check else math.inf
+            deadline = max(self.deadline, time.monotonic() + CANCEL_TIMEOUT)
+            if (yield Wait(self.connection, batch, min(poll_time, deadline))):
+                return self.connection.check_open()
+            self._get_remaining_time()
+
+    def get_query_timeout(self) -> float:
+        """Return how long an administrative query may take, or raise Timeout."""
+        remaining_time = self._get_remaining_time()
+        return min(remaining_time, _MAX_CHECK_INTERVAL) if self.cancel_check else remaining_time
+
+    def sleep(self, duration: float) -> Steps[None]:
+        """Wait for `duration` seconds, or raise Timeout."""
+        deadline = time.monotonic() + min(duration, self._get_remaining_time())
+        yield Wait(self.connection, Request(), deadline)
+        self.connection.check_open()
 
     def release(self, confirm: bool) -> Steps[None]:
         """Release the grants; see Grant.release."""
@@ -155,6 +253,7 @@ class Hold:
         options = dataclasses.replace(self.options, mode=mode, kind=grant.kind)
         extension = Hold(self.name, options, self.owner, get_current_task() is not None)
         extension.connection, extension.resolution = self.connection, grant._resolution
+        extension._job_lockspace = self._job_lockspace
         extension.grants, extension.is_try, extension.deadline = [grant], is_try, deadline
         try:
             yield from extension._acquire_new_names(grant)
@@ -204,10 +303,15 @@ class Hold:
             arguments = (resolution.directory, resolution.path)
             yield self._create_call(functools.partial(revalidate_caches, *arguments))
 
-    def abandon(self) -> None:
+    def abandon(self, confirmation: Request | None = None) -> None:
         """Withdraw every request, and release every lock without waiting."""
         for request in self.requests:
-            request.abandon()
+            with mutex:
+                for handle in request.handles:
+                    if confirmation and not handle.is_released:
+                        self.connection.releases[handle.number] = confirmation
+                request.abandon()
+        self.release_coverage(None)
         for grant in self.grants:
             grant._forget()
 
@@ -336,7 +440,7 @@ class Hold:
         flags = options.flags | (_wire.FLAG_TRY if self.is_try else 0)
         if connection.holds:  # _check_self_deadlock needs the ticket.
             flags |= _wire.FLAG_REPORT_QUEUED
-        target = _wire.encode_target(modes, name.lockspace, name.name)
+        target = _wire.encode_target(modes, self._job_lockspace or name.lockspace, name.name)
         if options.labels:
             options.check_support(connection)
             target = options.encoded_labels + target
@@ -411,6 +515,11 @@ def _find_blockers(
             if blockers := [e for e in entries or () if Mode.parse(e["mode"]).conflicts_with(mode)]:
                 return blockers
     return []
+
+
+def _select_intention_mode(modes: Iterable[Mode]) -> Mode:
+    """Return one of `modes` whose intentions cover those of the others."""
+    return max(modes, key=lambda mode: (mode.covers(Mode.CW), mode))
 
 
 def _wait_for_closes(path: bytes) -> None:

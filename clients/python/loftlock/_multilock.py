@@ -63,6 +63,9 @@ class BaseMultiLock(BaseLock):
         """The members, as they were given."""
         return [os.fsdecode(name) for name, _ in self._requested]
 
+    def _list_files(self) -> list[tuple[bytes, Mode]]:
+        return [] if self._is_exact else self._requested
+
     def _create_hold(self, owner: object, is_async: bool) -> Hold:
         arguments = (self._name, self._options, owner, is_async)
         return SetHold(*arguments, requested=self._requested, is_exact=self._is_exact)

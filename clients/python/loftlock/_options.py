@@ -29,6 +29,8 @@ class LockArguments(TypedDict, total=False):
     allow_delegation: bool
     byte_range: range | None
     labels: Mapping[str, object] | None
+    tree: bool
+    enforce: bool
     owner: int
     read_value: bool
     on_blocking: Callable[[Grant, Mode], object] | None
@@ -61,6 +63,8 @@ class LockOptions:
             Use it for files that many nodes read.
         byte_range: Lock only these bytes, in PR or EX. It conflicts only with other ranges.
         labels: Keys and values that listings and conflict errors show for the holder.
+        tree: A file lock also conflicts with those below its directory; see docs/trees.md.
+        enforce: A file lock on a Loftlock mount also makes other programs wait.
         owner: A nonzero number names the thread of control for deadlock detection.
         read_value: Return the value block with each grant.
         on_blocking: Called when a grant blocks a waiter, with the waiter's mode.
@@ -84,6 +88,8 @@ class LockOptions:
     allow_delegation: bool = False
     byte_range: range | None = None
     labels: Mapping[str, object] | None = None
+    tree: bool = False
+    enforce: bool = False
     owner: int = 0
     read_value: bool = False
     on_blocking: Callable[[Grant, Mode], object] | None = None

@@ -57,6 +57,7 @@ class Resolution:
         "common_names",
         "directory",
         "directory_change_time",
+        "entry_access_name",
         "file",
         "is_opaque",
         "names",
@@ -78,6 +79,8 @@ class Resolution:
         self.common_names: list[ResourceName] = []  # a valid value block needs theirs
         self.directory = b""  # the nearest existing one above `path`
         self.directory_change_time: int | None = None  # see record_change_time
+        # Of the last or first missing component, below the mount point of a Loftlock mount.
+        self.entry_access_name = b""
         self.volume = _NO_VOLUME
         self.pin: InodePin | None = None
         self.file: os.stat_result | None = None
@@ -215,6 +218,9 @@ def _resolve_names(
     resolution.volume = volume
     directory_depth = min(len(stats), parent_depth)
     resolution.directory = prefixes[directory_depth - 1] if directory_depth > 0 else b"/"
+    if volume.loftlock_mountpoint and resolved.name != volume.mount.mountpoint:
+        inode, entry = stats[directory_depth - 1].st_ino, prefixes[directory_depth]
+        resolution.entry_access_name = b"access/%d/%s" % (inode, entry.rpartition(b"/")[2])
     if volume.proxy_name:
         names.append(ResourceName(volume.lockspace, encode_name(volume.proxy_name)))
     resolution.path_names = [

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import functools
+import itertools
 import math
 import os
 import time
@@ -12,7 +13,7 @@ from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, NoReturn
 
 from ._coherence import flush_file
-from ._connection import CANCEL_TIMEOUT, TRY_TIMEOUT, Connection
+from ._connection import TRY_TIMEOUT, Connection
 from ._directory import publish_entry, record_change_time
 from ._errors import (
     LockLostError,
@@ -25,7 +26,9 @@ from ._errors import (
 )
 from ._grant import Grant
 from ._hold import Hold
+from ._intention import Intentions, list_intentions
 from ._interrupts import mutex
+from ._job import find_file_job, is_in_job
 from ._links import add_links
 from ._nameset import Key, NameSet, get_rank, join_modes
 from ._options import LockOptions
@@ -99,6 +102,7 @@ class SetHold(Hold):
                 yield from self._lock_files(names)
         except LoftlockError as error:
             self._abandon_member()
+            self.release_coverage(None)
             yield from names.release_after_failure()
             if not isinstance(error, MemoryLimitError) or self.is_try:
                 raise
@@ -112,13 +116,14 @@ class SetHold(Hold):
         self, names: NameSet, members: list[tuple[Key, Mode]]
     ) -> Steps[set[Key] | None]:
         request_name = functools.partial(self._request_name, names)
-        return names.acquire(join_modes(members), self.is_try, self._wait_for_batch, request_name)
+        return names.acquire(join_modes(members), self.is_try, self.wait_for_batch, request_name)
 
     def _lock_files(self, names: NameSet) -> Steps[None]:
         """Resolve a file again after each grant of one of its names, until no name changes."""
         self.boot_id = yield from self.get_boot_id()
         self.files = yield from self._resolve_files(range(len(self._requested)), [])
         while True:
+            yield from self._lock_intentions(names)
             kept = yield from self._lock_names(names, [m for f in self.files for m in f.members])
             indexes = [
                 index
@@ -131,6 +136,27 @@ class SetHold(Hold):
                 self.files[index] = file
             if [file.members for file in granted] == [file.members for file in current]:
                 return
+
+    def _lock_intentions(self, names: NameSet) -> Steps[None]:
+        """Hold the intentions of `files`. If one is missing, first release the names."""
+        templates = {(id(file.template), file.mode): file.template for file in self.files}
+        plans = [list_intentions(template, mode) for (_, mode), template in templates.items()]
+        modes: dict[Key, Mode] = {}
+        for key, mode in itertools.chain(*plans):
+            modes[key] = max(mode, modes.get(key, mode))
+        plan = tuple(sorted(modes.items()))
+        if plan and not (self.intentions and set(plan) <= set(self.intentions[0].plan)):
+            names.abandon()
+            self.release_coverage(None)
+            yield from Intentions.request(self, plan).resolve_conflicts(self)
+
+    def _move_into_jobs(self, files: list[SetFile]) -> Steps[None]:
+        """Give each file that an enclosing job holds the lockspace of that job."""
+        (kind,) = self.options.modes
+        for file in files:
+            resolution = file.create_resolution()
+            if lockspace := (yield from find_file_job(self, resolution, {kind: file.mode})):
+                file.members = [((*key[:2], lockspace), mode) for key, mode in file.members]
 
     def _resolve_files(
         self, indexes: Sequence[int], granted: list[SetFile]
@@ -148,6 +174,8 @@ class SetHold(Hold):
             if links := self._links.get(index):
                 add_links(file.template, links)
                 file.members = list_members(file.template, file.mode)
+        if is_in_job():
+            yield from self._move_into_jobs(files)
         return files
 
     def _search_links(self, linked: dict[int, SetFile]) -> Steps[None]:
@@ -198,20 +226,13 @@ class SetHold(Hold):
     def _find_file(self, key: Key) -> SetFile:
         return next(file for file in self.files for other, _ in file.members if other == key)
 
-    def _wait_for_batch(self, batch: Request) -> Steps[None]:
-        while True:
-            poll_time = time.monotonic() + self.poll_interval if self.cancel_check else math.inf
-            deadline = max(self.deadline, time.monotonic() + CANCEL_TIMEOUT)
-            if (yield Wait(self.connection, batch, min(poll_time, deadline))):
-                return self.connection.check_open()
-            self._get_remaining_time()
-
     def _abandon_member(self) -> None:
         if self._member_hold:
             self._member_hold.abandon()
 
-    def abandon(self) -> None:
+    def abandon(self, confirmation: Request | None = None) -> None:
         """See Hold.abandon."""
+        self.release_coverage(confirmation)
         self._abandon_member()
         for grant in self.grants:
             grant._forget()
@@ -248,6 +269,7 @@ class SetGrant(Grant):
         self._sequence = names.get_sequence()
         self._lock_options = hold.options
         self._files, self._boot_id = hold.files, hold.boot_id
+        self._release_coverage = hold.release_coverage
         self._names = names
         self._modes = set(names.modes.values())
         self._pins: dict[int, InodePin] = {}
@@ -393,6 +415,7 @@ class SetGrant(Grant):
             path_change = yield from self._release_names(confirm)
         except BaseException:
             self._forget()
+            self._release_coverage(None)
             self._names.abandon()
             raise
         if path_change:
@@ -406,8 +429,12 @@ class SetGrant(Grant):
             path_change = yield from self._check_paths(is_release=True)
         is_lost = bool(self._connection.close_reason)
         self._forget()
+        confirmation = Request() if confirm and not is_lost else None
+        self._release_coverage(confirmation)
         yield from self._names.release() if confirm else ()
         self._names.abandon()
+        while confirmation and self._connection.rearm_confirmation(confirmation):
+            yield Wait(self._connection, confirmation, math.inf)
         if is_lost or self._connection.close_reason:
             raise LockLostError(f"lock {self._name!r} is lost: {self._connection.close_reason}")
         return path_change

@@ -1,0 +1,119 @@
+"""The holders of a name that are this process or its ancestors; see "Jobs" in docs/trees.md."""
+
+from __future__ import annotations
+
+import os
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from ._client import create_locks_command, request_admin
+from ._errors import DeadlockError, UnavailableError
+from ._resource import Kind, Mode
+from ._steps import Steps
+
+if TYPE_CHECKING:
+    from ._hold import Hold
+    from ._path import Resolution
+
+# The process IDs of the enclosing `loftlock run` commands whose descendants may lock their paths.
+_JOB_VARIABLE = "LOFTLOCK_JOBS"
+QUERY_INTERVAL = 0.1  # between two queries while the answer is incomplete
+
+
+class Member(NamedTuple):
+    """One resource and a mode."""
+
+    lockspace: bytes
+    name: bytes
+    kind: Kind
+    mode: Mode
+
+
+class Holder(NamedTuple):
+    """A granted lock of a relative."""
+
+    node: int
+    pid: int
+    mode: Mode
+    sequence: int
+    is_own: bool  # it is this process, and not an ancestor
+
+    def is_exported_job(self) -> bool:
+        """Return whether the holder outlasts this process."""
+        return not self.is_own and str(self.pid) in os.environ.get(_JOB_VARIABLE, "").split()
+
+    def get_job_lockspace(self) -> bytes:
+        """Return the lockspace in which the holder's job locks what the holder has."""
+        return b"job-%d-%d" % (self.node, self.pid)
+
+    def create_deadlock_error(self) -> DeadlockError:
+        """Return the error for a request that would wait for this holder."""
+        job = f"the enclosing job, process {self.pid},"
+        return DeadlockError(f"{job} holds a weaker lock that conflicts with this one")
+
+
+class Relatives(NamedTuple):
+    """The part of a dump that concerns this process and its ancestors."""
+
+    holders: list[Holder]
+    waiters: list[dict[str, Any]]
+    is_complete: bool  # no silent node hides one of `holders`
+
+    def holds_back_waiters(self) -> bool:
+        """Return whether the first waiter waits for one of the holders that preceded it."""
+        if not self.waiters:
+            return bool(self.holders)
+        mode, ticket = Mode.parse(self.waiters[0]["mode"]), self.waiters[0].get("ticket", 0)
+        return any(h.mode.conflicts_with(mode) and h.sequence <= ticket for h in self.holders)
+
+
+def query_relatives(hold: Hold, member: Member) -> Steps[Relatives]:
+    """Return the relatives among the holders of `member`."""
+    connection, command = hold.connection, create_locks_command(*member[:3])
+    try:
+        dump = yield from request_admin(connection, command, hold.get_query_timeout())
+        local = [entry for entry in dump.get("granted") or () if entry["node"] == connection.node]
+        ancestry: dict[str, Any] = {}
+        if local:
+            timeout = hold.get_query_timeout()
+            ancestry = yield from request_admin(connection, {"command": "ancestors"}, timeout)
+    except UnavailableError:
+        return Relatives([], [], False)
+    own_pid = ancestry.get("pid")
+    holders = [
+        Holder(connection.node, pid, Mode.parse(e["mode"]), e.get("sequence", 0), pid == own_pid)
+        for e in local
+        if (pid := e["pid"]) and pid in (own_pid, *(ancestry["ancestors"] or ()))
+    ]
+    is_complete = dump.get("demoted_node", -1) != dump["master_node"]
+    return Relatives(holders, dump.get("waiting") or [], is_complete)
+
+
+def is_in_job() -> bool:
+    """Return whether this process may be a descendant of an exported job."""
+    return _JOB_VARIABLE in os.environ
+
+
+def find_job_lockspace(hold: Hold, members: list[Member]) -> Steps[bytes]:
+    """Return the lockspace of the innermost exported job that holds one of `members`, or b""."""
+    lockspace, pending = b"", list(members) if is_in_job() else []
+    while pending:
+        member = pending[-1]._replace(lockspace=lockspace or pending[-1].lockspace)
+        relatives = yield from query_relatives(hold, member)
+        if not relatives.is_complete:
+            yield from hold.sleep(QUERY_INTERVAL)
+            continue
+        pending.pop()
+        for holder in filter(Holder.is_exported_job, relatives.holders):
+            if holder.mode.covers(member.mode) and holder.get_job_lockspace() != lockspace:
+                lockspace, pending = holder.get_job_lockspace(), list(members)
+                break
+            if holder.mode.conflicts_with(member.mode):
+                raise holder.create_deadlock_error()
+    return lockspace
+
+
+def find_file_job(hold: Hold, resolution: Resolution, modes: dict[Kind, Mode]) -> Steps[bytes]:
+    """Call `find_job_lockspace` for the names that identify a file."""
+    names = resolution.path_names[:1] + resolution.names[-1:] * bool(resolution.file)
+    members = [Member(*name[:2], kind, mode) for name in names for kind, mode in modes.items()]
+    return find_job_lockspace(hold, members)

@@ -1,0 +1,206 @@
+import os
+import subprocess
+import sys
+import tempfile
+import unittest
+
+from loftlock import DeadlockError, FileLock, Lock, Mode, MultiLock, StorageError, Timeout
+
+from .cluster import get_binary
+from .support import TIMEOUT, ClusterTestCase, wait_until
+
+
+class TreeTestCase(ClusterTestCase):
+    def setUp(self):
+        super().setUp()
+        directory = tempfile.TemporaryDirectory()
+        self.addCleanup(directory.cleanup)
+        self.root = os.path.realpath(directory.name)
+        self.tree, self.frame = self.root + "/sq01", self.root + "/sq01/sh010/frame"
+
+    def hold(self, path, client=None, timeout=TIMEOUT, **options):
+        lock = FileLock(path, timeout, client=client or self.first, **options)
+        lock.acquire()
+        self.addCleanup(lock.release, force=True)
+        return lock
+
+    def is_free(self, path, **options):
+        return self.is_available(path, FileLock, **options)
+
+    def run_command(self, node, *arguments):
+        environment = os.environ | {
+            "LOFTLOCK_SOCKET": self.cluster.get_socket_path(node),
+            "PYTHONPATH": os.path.dirname(os.path.dirname(os.path.abspath(__file__))),
+        }
+        return subprocess.run(arguments, env=environment, timeout=TIMEOUT, check=False).returncode
+
+    def run_locked(self, node, *arguments):
+        return self.run_command(node, get_binary(), "run", "-E9", *arguments)
+
+
+class TreeTest(TreeTestCase):
+    def setUp(self):
+        super().setUp()
+        os.makedirs(os.path.dirname(self.frame))
+
+    def start_tree(self):
+        def lock_tree():
+            with FileLock(self.tree, TIMEOUT, client=self.second, tree=True):
+                pass
+
+        future = self.executor.submit(lock_tree)
+        arguments = [get_binary(), "locks", "--waiting", "--json"]
+        arguments += ["--socket", self.cluster.get_socket_path(2), "--pid", str(os.getpid())]
+        wait_until(lambda: b'"ticket' in subprocess.check_output(arguments), "the tree lock waits")
+        return future
+
+    def test_conflicts(self):
+        for tree_mode, mode, expected in (
+            (Mode.EX, Mode.PR, False),
+            (Mode.EX, Mode.NL, True),
+            (Mode.PR, Mode.PR, True),
+            (Mode.PR, Mode.CW, False),
+            (Mode.PR, Mode.EX, False),
+        ):
+            with self.subTest(tree_mode=tree_mode, mode=mode):
+                with FileLock(self.tree, mode=tree_mode, client=self.first, tree=True):
+                    self.assertEqual(self.is_free(self.frame, mode=mode), expected)
+                    self.assertEqual(
+                        self.is_available([self.frame], MultiLock, mode=mode), expected
+                    )
+                    self.assertTrue(self.is_free(self.root + "/sq02/frame"))
+                    code = self.run_locked(2, "-n", "--mode", mode.name, self.frame, "true")
+                    self.assertEqual(code == 0, expected)
+                for lock_type, name in ((FileLock, self.frame), (MultiLock, [self.frame])):
+                    with lock_type(name, mode=mode, client=self.first):
+                        self.assertEqual(
+                            self.is_free(self.tree, mode=tree_mode, tree=True), expected
+                        )
+                        flags = ("-n", "--tree", "--mode", tree_mode.name)
+                        self.assertEqual(
+                            self.run_locked(2, *flags, self.tree, "true") == 0, expected
+                        )
+
+    def test_waiter_follows_tree(self):
+        tree = self.hold(self.tree, tree=True)
+        with self.assertRaises(Timeout):
+            self.hold(self.frame, self.second, timeout=0.05)
+
+        def lock_frame():
+            with FileLock(self.frame, TIMEOUT, client=self.second) as lock:
+                return lock.sequence
+
+        future, sequence = self.executor.submit(lock_frame), tree.sequence
+        self.hold(self.frame).release()
+        tree.release()
+        self.assertGreater(future.result(TIMEOUT), sequence)
+
+    def test_intentions_last_until_the_last_user(self):
+        first, second = self.hold(self.frame), self.hold(self.frame + "2")
+        first.release()
+        self.assertFalse(self.is_free(self.tree, tree=True))
+        second.release()
+        self.assertTrue(self.is_free(self.tree, tree=True))
+
+    def test_conversion(self):
+        reader = self.hold(self.frame, mode=Mode.PR)
+        tree = self.hold(self.tree, self.second, mode=Mode.PR, tree=True)
+        with self.assertRaises(Timeout):
+            reader.grant.convert(Mode.EX, blocking=False)
+        with self.assertRaises(ValueError):
+            tree.grant.convert(Mode.EX)
+        tree.release()
+        reader.grant.convert(Mode.EX)
+        self.assertFalse(self.is_free(self.tree, mode=Mode.PR, tree=True))
+        reader.release()
+        self.assertTrue(self.is_free(self.tree, tree=True))
+
+    def test_second_lock_passes_waiting_tree(self):
+        first = self.hold(self.frame, mode=Mode.PR)
+        future = self.start_tree()
+        self.hold(self.frame + "2", timeout=0).release()
+        first.release()
+        future.result(TIMEOUT)
+
+    def test_waiting_tree_yields(self):
+        first = self.hold(self.frame)
+        future = self.start_tree()
+        self.hold(self.frame + "2", self.connect_client(3)).release()
+        first.release()
+        future.result(TIMEOUT)
+
+    def test_own_lock_below_is_a_deadlock(self):
+        self.hold(self.frame)
+        with self.assertRaises(DeadlockError):
+            self.hold(self.tree, timeout=-1, tree=True)
+
+    def test_job_locks_below_its_tree(self):
+        tree = self.hold(self.tree, tree=True)
+        self.assertEqual(self.run_locked(1, "-n", self.frame, "true"), 0)
+        below = self.hold(self.frame, timeout=0)
+        self.assertEqual(self.run_locked(1, "-n", self.frame, "true"), 9)
+        tree.release()
+        self.assertFalse(self.is_free(self.tree, tree=True))
+        below.release()
+        self.assertTrue(self.is_free(self.tree, tree=True))
+
+    def test_descendant_of_run(self):
+        script = f"""if True:
+            from loftlock import FileLock, MultiLock
+            tree, frame = {self.tree!r}, {self.frame!r}
+            with FileLock(tree, 0, tree=True), FileLock(frame, 0):
+                pass
+            with MultiLock([tree, frame], 0):
+                pass
+        """
+        self.assertEqual(self.run_locked(1, "--tree", self.tree, sys.executable, "-c", script), 0)
+
+    def test_refusals(self):
+        with self.assertRaisesRegex(StorageError, "Loftlock mount"):
+            self.hold(self.frame, enforce=True)
+        with self.assertRaisesRegex(ValueError, "PR or EX"):
+            FileLock(self.tree, mode=Mode.PW, tree=True)
+        with self.assertRaisesRegex(ValueError, "need a path"):
+            Lock(self.tree, tree=True)
+
+
+class EnforcementTest(TreeTestCase):
+    def setUp(self):
+        super().setUp()
+        os.makedirs(self.root + "/source/shot")
+        self.mounts = [self.start_mount(node) for node in (1, 2)]
+
+    def start_mount(self, node):
+        os.mkdir(mountpoint := f"{self.root}/{node}")
+        socket_path = self.cluster.get_socket_path(node)
+        arguments = ["mount", "--socket", socket_path, "--lockspace", os.path.basename(self.root)]
+        arguments += [self.root + "/source", mountpoint]
+        mount = subprocess.Popen([get_binary(), *arguments], stdout=subprocess.PIPE)
+        self.addCleanup(mount.communicate)
+        self.addCleanup(mount.terminate)
+        if not mount.stdout.readline().startswith(b"ready"):
+            raise unittest.SkipTest("FUSE is not available")
+        return mountpoint
+
+    def test_reader_waits_for_publish(self):
+        written, read = (mount + "/shot/frame" for mount in self.mounts)
+        for lock in (
+            FileLock(written, TIMEOUT, client=self.first, enforce=True),
+            FileLock(written, TIMEOUT, client=self.first, enforce=True),
+            MultiLock([written, written + "2"], TIMEOUT, client=self.first, enforce=True),
+            FileLock(os.path.dirname(written), TIMEOUT, client=self.first, enforce=True, tree=True),
+            FileLock(self.mounts[0], TIMEOUT, client=self.first, enforce=True, tree=True),
+        ):
+            with lock, open(written, "wb", buffering=0) as file:
+                file.write(b"ne")
+                future = self.executor.submit(subprocess.check_output, ["cat", read])
+                arguments = [get_binary(), "locks", "--waiting", "--json", "--node", "2"]
+                arguments += ["--socket", self.cluster.get_socket_path(2)]
+                wait_until(
+                    lambda arguments=arguments: b'"ticket' in subprocess.check_output(arguments),
+                    "the reader waits",
+                )
+                file.write(b"w")
+            self.assertEqual(future.result(TIMEOUT), b"new")
+        with open(read, "rb"), self.assertRaises(Timeout):
+            self.hold(written, timeout=0, enforce=True)
