@@ -212,8 +212,12 @@ func resolveNames(
 	if parentDepth > 0 && len(inodes) >= parentDepth && inodes[parentDepth-1].device == deepest.device {
 		r.addVolumeName(fmt.Sprintf("entry/%d/%s", inodes[parentDepth-1].number, components[parentDepth]))
 	}
-	if depth := min(len(inodes), parentDepth); depth > 0 && inodes[depth-1].device == deepest.device && r.Path != r.volume.mount.Mountpoint {
-		r.entryAccessName = resource.FormatEntryAccessName(inodes[depth-1].number, components[depth])
+	if depth := min(len(inodes), parentDepth); r.IsOnMount() && r.Path != r.volume.mount.Mountpoint {
+		directory, err := getDeepestInode(inodes[:depth])
+		if err != nil {
+			return nil, err
+		}
+		r.entryAccessName = resource.FormatEntryAccessName(directory.number, components[depth])
 	}
 	if r.exists && !r.isOpaque {
 		r.addVolumeName(fmt.Sprintf("flock/%d", deepest.number))

@@ -219,7 +219,8 @@ def _resolve_names(
     directory_depth = min(len(stats), parent_depth)
     resolution.directory = prefixes[directory_depth - 1] if directory_depth > 0 else b"/"
     if volume.loftlock_mountpoint and resolved.name != volume.mount.mountpoint:
-        inode, entry = stats[directory_depth - 1].st_ino, prefixes[directory_depth]
+        inode = (stats[directory_depth - 1] if directory_depth else os.stat(b"/")).st_ino
+        entry = prefixes[directory_depth]
         resolution.entry_access_name = b"access/%d/%s" % (inode, entry.rpartition(b"/")[2])
     if volume.proxy_name:
         names.append(ResourceName(volume.lockspace, encode_name(volume.proxy_name)))
