@@ -10,17 +10,12 @@ import (
 
 // directoryCache lets the files of one directory share its lookups during one pass over a set. nil caches nothing.
 type directoryCache struct {
-	walks   map[string]directoryWalk
+	walks   map[string]pathWalk
 	volumes map[volumeKey]volume
 	// mountpoints has those of the mount tables in volumes.
 	mountpoints map[string]bool
 	// revalidatedDirectory is the last one of revalidateDirectory.
 	revalidatedDirectory string
-}
-
-type directoryWalk struct {
-	components []string
-	inodes     []inode
 }
 
 type volumeKey struct {
@@ -29,10 +24,10 @@ type volumeKey struct {
 }
 
 func newDirectoryCache() *directoryCache {
-	return &directoryCache{walks: map[string]directoryWalk{}, volumes: map[volumeKey]volume{}, mountpoints: map[string]bool{}}
+	return &directoryCache{walks: map[string]pathWalk{}, volumes: map[volumeKey]volume{}, mountpoints: map[string]bool{}}
 }
 
-func (c *directoryCache) walkPath(filePath string, bypassedMounts []*mountinfo.Info) ([]string, []inode, error) {
+func (c *directoryCache) walkPath(filePath string, bypassedMounts []*mountinfo.Info) (pathWalk, error) {
 	if c == nil {
 		return walkPath(filePath, bypassedMounts)
 	}
@@ -40,12 +35,15 @@ func (c *directoryCache) walkPath(filePath string, bypassedMounts []*mountinfo.I
 	walk, isCached := c.walks[directory]
 	if !isCached {
 		var err error
-		if walk.components, walk.inodes, err = walkPath(directory, bypassedMounts); err != nil {
-			return nil, nil, err
+		if walk, err = walkPath(directory, bypassedMounts); err != nil {
+			return walk, err
+		}
+		for index := range walk.symlinks {
+			walk.symlinks[index].isLast = false
 		}
 		c.walks[directory] = walk
 	}
-	return continueWalk(cloneWithRoom(walk.components), cloneWithRoom(walk.inodes), leaf, bypassedMounts)
+	return continueWalk(pathWalk{cloneWithRoom(walk.components), cloneWithRoom(walk.inodes), walk.symlinks}, leaf, bypassedMounts)
 }
 
 // revalidateDirectory calls Revalidate once for consecutive files of directory.

@@ -27,7 +27,7 @@ const (
 // recheckInterval bounds a wait for an intention whose holders are not all known.
 const recheckInterval = time.Second
 
-// listIntentions returns the intention locks for a lock on the path in mode. They are the same for a directory's files.
+// listIntentions returns the intention locks for a lock on the path in mode, and those that keep its symbolic links from being replaced.
 func (r *Resolution) listIntentions(mode loftlock.Mode) (intentions []loftlock.SetMember) {
 	if mode == loftlock.NL {
 		return nil
@@ -44,12 +44,21 @@ func (r *Resolution) listIntentions(mode loftlock.Mode) (intentions []loftlock.S
 			end += 1 + strings.IndexByte(name[end+1:]+"/", '/')
 		}
 	}
+	for _, link := range r.symlinks {
+		intention.Resource.Name, intention.Mode = resource.FormatLinkName(link.number), loftlock.PR
+		if link.isLast && mode.Covers(loftlock.CW) {
+			intention.Mode = loftlock.NL
+		} else if link.isLast {
+			intention.Mode = loftlock.CR
+		}
+		intentions = append(intentions, intention)
+	}
 	return intentions
 }
 
 func (r *Resolution) sharesIntentions(other *Resolution) bool {
 	return r.volume.mount == other.volume.mount && r.volume.lockspace == other.volume.lockspace && r.volume.prefix == other.volume.prefix &&
-		path.Dir(r.Path) == path.Dir(other.Path) && other.Path != other.volume.mount.Mountpoint
+		path.Dir(r.Path) == path.Dir(other.Path) && other.Path != other.volume.mount.Mountpoint && slices.Equal(r.symlinks, other.symlinks)
 }
 
 // sharedIntention is a granted intention. The mutex of its intentionTable guards the fields.

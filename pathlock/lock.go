@@ -88,17 +88,20 @@ func (l *Lock) acquireNames(
 		if err := l.adoptResolution(ctx, resolution); err != nil {
 			return err
 		}
-		isComplete := len(l.locks) == len(resolution.Names)
-		l.intentions.sendRequests(resolution.listIntentions(mode))
+		intentions, hasAllNames := resolution.listIntentions(mode), len(l.locks) == len(resolution.Names)
+		if hasAllNames && l.intentions.hasAll(intentions) {
+			return nil
+		}
+		l.intentions.sendRequests(intentions)
 		// The first name is requested before the answers arrive, which saves their round trip.
-		if !isComplete {
+		if !hasAllNames {
 			if err := l.acquireNextName(ctx, kind, mode, links, options); err != nil {
 				return err
 			}
 		}
 		err = l.intentions.waitForAnswers(ctx)
-		if errors.Is(err, loftlock.ErrWouldBlock) && !isComplete && l.locks[len(l.locks)-1].Path()&loftlock.PathQueued != 0 {
-			l.intentions.sendRequests(resolution.listIntentions(mode)) // The conflict may have ended during the wait.
+		if errors.Is(err, loftlock.ErrWouldBlock) && !hasAllNames && l.locks[len(l.locks)-1].Path()&loftlock.PathQueued != 0 {
+			l.intentions.sendRequests(intentions) // The conflict may have ended during the wait.
 			err = l.intentions.waitForAnswers(ctx)
 		}
 		if errors.Is(err, loftlock.ErrWouldBlock) {
@@ -112,7 +115,7 @@ func (l *Lock) acquireNames(
 		for err == nil && len(l.locks) < len(resolution.Names) {
 			err = l.acquireNextName(ctx, kind, mode, links, options)
 		}
-		if err != nil || isComplete {
+		if err != nil {
 			return err
 		}
 		if err := callStorage(ctx, resolution.revalidateCaches); err != nil {

@@ -93,11 +93,11 @@ func (l *Lock) startWatch(ctx context.Context, typedPath string) {
 
 // followPath returns where filePath leads, or "".
 func (w *pathTrace) followPath(filePath string) string {
-	components, _, err := walkPath(filePath, w.skippedMounts)
+	walk, err := walkPath(filePath, w.skippedMounts)
 	if err != nil {
 		return ""
 	}
-	return joinComponents(components)
+	return joinComponents(walk.components)
 }
 
 func (w *pathTrace) followDirectory() string {
@@ -139,8 +139,9 @@ func (l *Lock) findPathChange(ctx context.Context, w *pathTrace) error {
 	var components []string
 	var inodes []inode
 	isSameDirectory := false
-	if err := callStorage(ctx, func() (err error) {
-		components, inodes, err = walkPath(w.typedPath, w.skippedMounts)
+	if err := callStorage(ctx, func() error {
+		walk, err := walkPath(w.typedPath, w.skippedMounts)
+		components, inodes = walk.components, walk.inodes
 		isSameDirectory = joinComponents(components) == w.destination || w.followDirectory() == w.directoryDestination
 		return err
 	}); err != nil || w.destination == "" {

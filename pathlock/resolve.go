@@ -86,6 +86,8 @@ type Resolution struct {
 	fcntlName Name
 	// entryAccessName is that of the last component, or of the first missing one. It is empty for a mount point.
 	entryAccessName string
+	// symlinks has the traversed links of the Loftlock mount that contains Path.
+	symlinks []symlink
 	// directory is the nearest existing directory above Path.
 	directory string
 	volume    volume
@@ -178,14 +180,15 @@ func callStorage(ctx context.Context, call func() error) error {
 func resolveNames(
 	file loftlock.File, typedName, bootID string, bypassedMounts []*mountinfo.Info, cache *directoryCache,
 ) (*Resolution, error) {
-	components, inodes, err := cache.walkPath(file.Path, bypassedMounts)
+	walk, err := cache.walkPath(file.Path, bypassedMounts)
 	for walkCount := 1; walkCount < maxWalkCount && errors.Is(err, errOtherPath); walkCount++ {
 		time.Sleep(walkInterval)
-		components, inodes, err = walkPath(file.Path, bypassedMounts)
+		walk, err = walkPath(file.Path, bypassedMounts)
 	}
 	if err != nil {
 		return nil, err
 	}
+	components, inodes := walk.components, walk.inodes
 	parentDepth := max(len(components)-1, 0)
 	r := &Resolution{
 		Path:      joinComponents(components),
@@ -218,6 +221,9 @@ func resolveNames(
 			return nil, err
 		}
 		r.entryAccessName = resource.FormatEntryAccessName(directory.number, components[depth])
+	}
+	if r.IsOnMount() {
+		r.symlinks = slices.DeleteFunc(slices.Clone(walk.symlinks), func(link symlink) bool { return link.device != deepest.device })
 	}
 	if r.exists && !r.isOpaque {
 		r.addVolumeName(fmt.Sprintf("flock/%d", deepest.number))
@@ -304,24 +310,38 @@ func findSourcePath(filePath string, mounts []*mountinfo.Info) (sourcePath strin
 
 func joinComponents(components []string) string { return "/" + strings.Join(components, "/") }
 
+// pathWalk is the result of walkPath.
+type pathWalk struct {
+	components []string
+	inodes     []inode
+	symlinks   []symlink
+}
+
+// symlink is a traversed symbolic link. isLast is false if further components follow it.
+type symlink struct {
+	device, number uint64
+	isLast         bool
+}
+
 // walkPath returns the components of the absolute form of filePath, with every
 // symbolic link followed, even a dangling one, and the inodes of those that exist.
-func walkPath(filePath string, bypassedMounts []*mountinfo.Info) (components []string, inodes []inode, err error) {
+func walkPath(filePath string, bypassedMounts []*mountinfo.Info) (pathWalk, error) {
 	if !path.IsAbs(filePath) {
 		workingDirectory, err := unix.Getwd()
 		if err == nil {
 			err = checkSamePath(".", workingDirectory)
 		}
 		if err != nil {
-			return nil, nil, fmt.Errorf("working directory: %w", err)
+			return pathWalk{}, fmt.Errorf("working directory: %w", err)
 		}
 		filePath = workingDirectory + "/" + filePath
 	}
-	return continueWalk(nil, nil, filePath, bypassedMounts)
+	return continueWalk(pathWalk{}, filePath, bypassedMounts)
 }
 
 // continueWalk is walkPath for a filePath below the result of an earlier walk, which it modifies.
-func continueWalk(components []string, inodes []inode, filePath string, bypassedMounts []*mountinfo.Info) ([]string, []inode, error) {
+func continueWalk(walk pathWalk, filePath string, bypassedMounts []*mountinfo.Info) (pathWalk, error) {
+	components, inodes, symlinks := walk.components, walk.inodes, slices.Clip(walk.symlinks)
 	for symlinkCount := 0; filePath != ""; {
 		var component string
 		component, filePath, _ = strings.Cut(filePath, "/")
@@ -344,31 +364,32 @@ func continueWalk(components []string, inodes []inode, filePath string, bypassed
 		case isMissing(err):
 			continue
 		case err != nil:
-			return nil, nil, fmt.Errorf("lstat %q: %w", prefix, err)
+			return pathWalk{}, fmt.Errorf("lstat %q: %w", prefix, err)
 		case stat.Mode&unix.S_IFMT != unix.S_IFLNK:
 			inodes = append(inodes, newInode(&stat, device))
 			continue
 		}
 		if symlinkCount++; symlinkCount > maxSymlinkCount {
-			return nil, nil, unix.ELOOP
+			return pathWalk{}, unix.ELOOP
 		}
 		target, err := os.Readlink(prefix)
 		if isMissing(err) || errors.Is(err, unix.EINVAL) {
 			target = component // The link was removed or replaced, so look it up again.
 		} else if err != nil {
-			return nil, nil, fmt.Errorf("readlink %q: %w", prefix, errors.Unwrap(err))
+			return pathWalk{}, fmt.Errorf("readlink %q: %w", prefix, errors.Unwrap(err))
 		}
 		if path.IsAbs(target) && mayBeProcLink(&stat) {
 			if err := checkSamePath(prefix, target); err != nil {
-				return nil, nil, err
+				return pathWalk{}, err
 			}
 		}
+		symlinks = append(symlinks, symlink{cmp.Or(device, stat.Dev), stat.Ino, path.Clean("./"+filePath) == "."})
 		components, filePath = components[:len(components)-1], target+"/"+filePath
 		if path.IsAbs(target) {
 			components, inodes = nil, nil
 		}
 	}
-	return components, inodes, nil
+	return pathWalk{components, inodes, symlinks}, nil
 }
 
 // isMissing reports whether err proves that no file has the path.

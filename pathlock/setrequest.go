@@ -121,7 +121,7 @@ func (s *setRequest) resolveFiles(ctx context.Context, indexes []int) (hasChange
 	}
 	for position, index := range indexes {
 		file, next := s.files[index], resolutions[position].withLinks(s.links[index])
-		if file.resolution == nil || !slices.Equal(file.resolution.Names, next.Names) {
+		if file.resolution == nil || !slices.Equal(file.resolution.Names, next.Names) || !slices.Equal(file.resolution.symlinks, next.symlinks) {
 			hasChanged = true
 			if file.jobLockspace, err = next.findJobLockspace(ctx, s.client, s.members[index].Kind, s.members[index].Mode); err != nil {
 				return false, s.newError(index, err)

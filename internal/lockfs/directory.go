@@ -93,8 +93,9 @@ func (fs *fileSystem) Mknod(cancel <-chan struct{}, in *fuse.MknodIn, name strin
 func (fs *fileSystem) Symlink(
 	cancel <-chan struct{}, header *fuse.InHeader, content, name string, out *fuse.EntryOut,
 ) fuse.Status {
-	return fs.createEntry(cancel, header, name, 0, out,
-		func(parent *node) error { return unix.Symlinkat(content, parent.descriptor, name) })
+	return fs.createEntry(cancel, header, name, 0, out, func(parent *node) error {
+		return fs.addLink(newCaller(cancel, header), nil, entryName{parent, name}, func() error { return unix.Symlinkat(content, parent.descriptor, name) })
+	})
 }
 
 // Link implements fuse.RawFileSystem.
@@ -108,8 +109,9 @@ func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 				return unix.ENOENT
 			}
 			defer fs.pathChecks.invalidate(target)
-			if err := unix.Linkat(unix.AT_FDCWD, target.getPath(), parent.descriptor, name,
-				unix.AT_SYMLINK_FOLLOW); err != nil {
+			if err := fs.addLink(newCaller(cancel, &in.InHeader), target, entryName{parent, name}, func() error {
+				return unix.Linkat(unix.AT_FDCWD, target.getPath(), parent.descriptor, name, unix.AT_SYMLINK_FOLLOW)
+			}); err != nil {
 				return err
 			}
 			target.expectEntryReply(&in.InHeader)

@@ -113,7 +113,7 @@ func (c *entryChange) run(entries ...entry) error {
 	c.entries, c.call = entries, c.fs.calls.getCall(c.from.threadID)
 	c.canRestart = c.call.getState().canRestart(changedNames...)
 	defer c.dropChildren()
-	err := c.runWithLocks(c.apply)
+	err := c.runWithLocks(c.applyBesidePathLocks)
 	if c.applied != nil {
 		defer c.applied.markHandled()
 	}

@@ -47,6 +47,7 @@ type fileSystem struct {
 	gate       gate
 	handover   handoverListener
 	localLocks localLocks
+	proxies    proxyTable
 	// accessLocks is used by enforcer.
 	accessLocks *accesslock.Table
 	// lostLocks has the records that earlier mounts have left.

@@ -50,6 +50,7 @@ type mountState struct {
 	Aliases        map[uint64]uint64
 	Handles        []savedHandle
 	AccessLocks    []accesslock.SavedHandle
+	Proxies        []savedProxy
 	AdvisoryLocks  []savedAdvisoryLock
 	Calls          []savedCall
 	HiddenFiles    []savedHiddenFile

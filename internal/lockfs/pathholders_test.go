@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
@@ -101,12 +100,12 @@ func TestFlockBesidePathLockOfSilentDelegate(t *testing.T) {
 
 func testMoveDuringFlockWait(f *fixture) {
 	files := f.openOnEachMount("draft")
-	f.check(setFlock(files[2], unix.LOCK_EX))
+	f.check(setFlock(files[0], unix.LOCK_EX)) // The mount refuses the move of a file that another job holds.
 	waiter := startOperation(func() error { return setFlock(files[1], unix.LOCK_EX) })
 	client, target := clustertest.Dial(f, f.cluster, 1), f.getResource(flockFamily, "draft", loftlock.Write)
 	f.waitForWaiters(client, target, 1)
 	lock := f.lockPath("final")
-	f.check(errors.Join(os.Rename(f.mounts[0].getPath("draft"), f.mounts[0].getPath("final")), setFlock(files[2], unix.LOCK_UN)))
+	f.check(errors.Join(os.Rename(f.mounts[0].getPath("draft"), f.mounts[0].getPath("final")), setFlock(files[0], unix.LOCK_UN)))
 	clustertest.WaitUntil(f, "the waiter has given the flock up", func() bool {
 		f.expectPending("flock beside the path lock", waiter)
 		dump, err := client.GetLocks(f.Context(), target)
@@ -229,7 +228,9 @@ func testFlockOnMountOfSubdirectory(f *fixture) {
 	lock := f.lockPath("show/shot/frame")
 	f.runScript(`cd "$1/show"; mkdir shot; touch shot/frame other`)
 	expectResult := func(name string, expected error) {
-		f.expectError("flock of "+name, setFlock(f.openFile(inner.getPath(name), os.O_RDONLY), unix.LOCK_SH|unix.LOCK_NB), expected)
+		file := f.openFile(inner.getPath(name), os.O_RDONLY)
+		f.expectError("flock of "+name, setFlock(file, unix.LOCK_SH|unix.LOCK_NB), expected)
+		f.check(setFlock(file, unix.LOCK_UN)) // The mount refuses a link from a locked path to a file that another job holds.
 		if output, err := f.runCommand("run", "-sn", inner.getPath(name), "--", "true"); (err == nil) != (expected == nil) {
 			f.Errorf("run on %s returned %v: %s", name, err, output)
 		}
@@ -289,7 +290,6 @@ func TestPathLockKeepsRemovedInodeAllocated(t *testing.T) {
 
 func TestFlockOfLinkInUnknownRenamedDirectory(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "flock beside the path lock returned <nil>")
 	f := newFixture(t, localcluster.Options{})
 	f.check(os.Mkdir(f.mounts[0].getPath("old"), 0o755))
 	lock, file := f.lockPath("old/frame"), f.openFile(f.mounts[1].getPath("frame"), os.O_CREATE)

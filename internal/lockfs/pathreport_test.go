@@ -1,14 +1,15 @@
 package lockfs
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
@@ -21,17 +22,27 @@ func TestPathLockReportsOnMount(t *testing.T) {
 	getPath := f.mounts[0].getPath
 
 	// A release that the mount or the daemon delays beyond its limit reports nothing, so each change may be repeated.
+	// The mount would refuse the changes, so they bypass it.
+	getSourcePath := func(name string) string { return filepath.Join(f.source, name) }
+	waitForMount := func(name string) {
+		clustertest.WaitUntil(t, "the mount shows the change", func() bool { return f.getStat(getPath(name)).Ino == f.getStat(getSourcePath(name)).Ino })
+	}
 	clustertest.WaitUntil(t, "a release reports the retargeted link", func() bool {
 		lock := f.lockPath("current/comp")
 		target, err := os.Readlink(getPath("current"))
-		f.check(errors.Join(err, os.Remove(getPath("current")), os.Symlink(map[string]string{"v1": "v2", "v2": "v1"}[target], getPath("current"))))
+		f.check(errors.Join(err, os.Symlink(map[string]string{"v1": "v2", "v2": "v1"}[target], getSourcePath("next")),
+			os.Rename(getSourcePath("next"), getSourcePath("current"))))
+		waitForMount("current")
 		return errors.Is(lock.Unlock(t.Context()), pathlock.ErrPathChanged)
 	})
+	f.writeFile(getPath("final"), "")
 	clustertest.WaitUntil(t, "a release reports the other holder", func() bool {
-		f.writeFile(getPath("temporary"), "")
-		moved, err := pathlock.Acquire(t.Context(), clustertest.Dial(t, f.cluster, 2), loftlock.File{Path: getPath("temporary")}, loftlock.Write, loftlock.EX)
+		temporary := "temporary" + rand.Text()
+		f.writeFile(getPath(temporary), "")
+		moved, err := pathlock.Acquire(t.Context(), clustertest.Dial(t, f.cluster, 2), loftlock.File{Path: getPath(temporary)}, loftlock.Write, loftlock.EX)
 		final := f.lockPath("final")
-		f.check(errors.Join(err, os.Rename(getPath("temporary"), getPath("final"))))
+		f.check(errors.Join(err, os.Rename(getSourcePath(temporary), getSourcePath("final"))))
+		waitForMount("final")
 		err = final.Unlock(t.Context())
 		f.check(moved.Unlock(t.Context()))
 		return errors.Is(err, pathlock.ErrPathChanged)
@@ -51,7 +62,6 @@ func TestPathLockReportsOnMount(t *testing.T) {
 
 func TestFileIsMovedToLockedPathOnMount(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "two exclusive locks on one file are valid")
 	f := newFixture(t, localcluster.Options{})
 	getPath := f.mounts[0].getPath
 	f.writeFile(getPath("temporary"), "")

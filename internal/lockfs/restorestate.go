@@ -60,6 +60,9 @@ func (r *tableRestorer) restoreTables() error {
 	if err := fs.accessLocks.RestoreHandles(fs.lifetime, state.AccessLocks); err != nil {
 		return err
 	}
+	if err := fs.restoreProxies(state.Proxies); err != nil {
+		return err
+	}
 	for _, saved := range state.AdvisoryLocks {
 		if err := r.restoreAdvisoryLock(saved); err != nil {
 			return fmt.Errorf("an advisory lock of inode %d: %w", r.nodes[saved.NodeID].inode, err)

@@ -46,7 +46,7 @@ func (f *frozenMount) saveTables() error {
 	for id, opened := range fs.handles {
 		state.Handles = append(state.Handles, s.saveHandle(id, opened))
 	}
-	state.AccessLocks = fs.accessLocks.SaveHandles()
+	state.AccessLocks, state.Proxies = fs.accessLocks.SaveHandles(), fs.proxies.save()
 	state.RetainedInodes = map[descriptorIndex]loftlock.Resource{}
 	for descriptor, target := range fs.retainedInodes {
 		state.RetainedInodes[f.addDescriptor(descriptor)] = target

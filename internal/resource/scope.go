@@ -24,3 +24,7 @@ func FormatInodeAccessName(inode uint64) string { return AccessPrefix + strconv.
 func FormatEntryAccessName(directoryInode uint64, leaf string) string {
 	return FormatInodeAccessName(directoryInode) + "/" + leaf
 }
+
+// FormatLinkName returns the name that a path lock holds for each symbolic link of a mount that its path traverses: in PR
+// if more components follow the link, and otherwise in CR for a reader and NL for a writer. Only the mount's queries use it.
+func FormatLinkName(inode uint64) string { return "//link/" + strconv.FormatUint(inode, 10) }

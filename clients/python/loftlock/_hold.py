@@ -109,6 +109,7 @@ class Hold:
         if resolution.file:
             yield from self._add_locked_links(resolution)
         try:
+            symlinks = resolution.symlinks
             while len(self.requests) < len(resolution.names):
                 if not resolution.path or (yield from self._begin_file(resolution)):
                     for name in resolution.names[len(self.requests) :]:
@@ -119,6 +120,9 @@ class Hold:
                     resolution = yield from resolve(self, True)
                     yield from self._add_locked_links(resolution)
                     yield from self._adopt_resolution(resolution)
+                    if resolution.symlinks != symlinks:  # The intentions cover other links.
+                        symlinks = resolution.symlinks
+                        yield from self._release_names(0)
             if resolution.volume.is_nfs3:
                 yield self._create_call(functools.partial(record_change_time, resolution))
         except LoftlockError:

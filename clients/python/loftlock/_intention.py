@@ -8,23 +8,20 @@ from __future__ import annotations
 import functools
 import math
 import time
-from typing import TYPE_CHECKING, cast
+from typing import cast
 
 from . import _wire
 from ._batch import Batch
 from ._connection import Connection, list_holds
 from ._errors import MemoryLimitError, Timeout
 from ._interrupts import mutex
-from ._job import QUERY_INTERVAL, Holder, Member, Relatives, query_relatives
-from ._nameset import Key, NameSet
+from ._job import QUERY_INTERVAL, Holder, Member, Relatives, Requester, query_relatives
+from ._nameset import Key, NameSet, join_modes
 from ._options import LockOptions
 from ._path import Resolution
 from ._request import Request
 from ._resource import MAX_NAME_LENGTH, Kind, Mode
 from ._steps import Steps
-
-if TYPE_CHECKING:
-    from ._hold import Hold
 
 GUARD_KIND = Kind.OPEN
 # The job of a guard's holder takes this kind instead. The next holder waits for it.
@@ -52,6 +49,9 @@ def list_intentions(resolution: Resolution, mode: Mode) -> Plan:
     for tree, name in zip(volume.trees, resolution.path_names):
         directory = name.name.rstrip(b"/").rpartition(b"/")[0]
         plan += _list_directories(volume.lockspace, tree.family, directory, mode.covers(Mode.CW))
+    for inode, is_last in resolution.symlinks:  # The mount then refuses to replace the link.
+        last_mode = Mode.NL if mode.covers(Mode.CW) else Mode.CR
+        plan += (((0, b"//link/%d" % inode, volume.lockspace), last_mode if is_last else Mode.PR),)
     return plan
 
 
@@ -76,11 +76,11 @@ class Intentions:
         self._names = NameSet(connection, "an intention lock", _OPTIONS)
         self._batch: Batch | None = None
         self._requested: list[tuple[Key, Mode]] = []  # of `_batch`
-        self._single_holds: list[Hold] = []  # each has requested one lock by itself
+        self._single_holds: list[Requester] = []  # each has requested one lock by itself
         self._resolved: set[tuple[Key, Mode]] = set()  # the members that those stand for
 
     @classmethod
-    def request(cls, hold: Hold, plan: Plan) -> Intentions:
+    def request(cls, hold: Requester, plan: Plan) -> Intentions:
         """Add `plan` to the intentions of `hold`, and queue its try-locks unless it is shared."""
         with mutex:
             shared = cast("Intentions | None", hold.connection.intentions.get(plan))
@@ -96,11 +96,11 @@ class Intentions:
         """Replace the try-locks with new ones."""
         if self._batch:
             self._names.abandon()
-        self._requested = [member for member in self.plan if member not in self._resolved]
-        modes = dict(self._requested)
+        modes = join_modes([member for member in self.plan if member not in self._resolved])
+        self._requested = list(modes.items())
         self._batch = self._names.send_batch(list(modes), modes, 0)
 
-    def wait_for_answers(self, hold: Hold) -> Steps[bool]:
+    def wait_for_answers(self, hold: Requester) -> Steps[bool]:
         """Return whether all locks are granted. Otherwise `resolve_conflicts` must follow."""
         if self.sharing_deadline:
             return True
@@ -113,7 +113,7 @@ class Intentions:
         self._connection.intentions[self.plan] = self
         return True
 
-    def resolve_conflicts(self, hold: Hold) -> Steps[None]:
+    def resolve_conflicts(self, hold: Requester) -> Steps[None]:
         """Take the locks whose try-locks have failed, the outermost directory first."""
         while not (yield from self.wait_for_answers(hold)):
             assert self._batch
@@ -131,13 +131,13 @@ class Intentions:
             self.send_requests()
 
     def _request_member(
-        self, hold: Hold, member: Member, flags: int, timeout: float = math.inf
+        self, hold: Requester, member: Member, flags: int, timeout: float = math.inf
     ) -> Steps[bool]:
         single = hold.create_member_hold(member, flags, timeout)
         self._single_holds.append(single)
         return single.try_acquire_member(member)
 
-    def _acquire_member(self, hold: Hold, member: Member) -> Steps[None]:
+    def _acquire_member(self, hold: Requester, member: Member) -> Steps[None]:
         """Take `member` after a failed try-lock. Before any wait, release all other locks."""
         while True:
             relatives = yield from query_relatives(hold, member)
@@ -157,7 +157,7 @@ class Intentions:
                 return
             hold.get_query_timeout()
 
-    def _acquire_nested(self, hold: Hold, member: Member, guard: Holder) -> Steps[bool]:
+    def _acquire_nested(self, hold: Requester, member: Member, guard: Holder) -> Steps[bool]:
         """Return false if `guard` has ended."""
         if guard.mode != Mode.EX:
             raise guard.create_deadlock_error()
@@ -181,7 +181,7 @@ class Intentions:
             self._resolved.clear()
             self._names.abandon(confirmation)
 
-    def release(self, hold: Hold, confirmation: Request | None) -> None:
+    def release(self, hold: Requester, confirmation: Request | None) -> None:
         """End the use by `hold`, and release the locks if it was the last."""
         with mutex:
             self.users.discard(hold)
@@ -194,7 +194,7 @@ class Intentions:
 
 def _find_job_guard(connection: Connection, member: Member, relatives: Relatives) -> Holder | None:
     """Return the guard of this client or of an ancestor that conflicts, and may admit `member`."""
-    holds = [cast("Hold", hold) for _, hold in list_holds()]
+    holds = [cast("Requester", hold) for _, hold in list_holds()]
     own_sequences = {
         names.list_sequences().get((0, member.name, member.lockspace))
         for hold in holds

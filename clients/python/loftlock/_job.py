@@ -3,16 +3,16 @@
 from __future__ import annotations
 
 import os
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 from ._client import create_locks_command, request_admin
+from ._connection import Connection
 from ._errors import DeadlockError, UnavailableError
+from ._nameset import NameSet
+from ._path import Resolution
+from ._request import Request
 from ._resource import Kind, Mode
 from ._steps import Steps
-
-if TYPE_CHECKING:
-    from ._hold import Hold
-    from ._path import Resolution
 
 # The process IDs of the enclosing `loftlock run` commands whose descendants may lock their paths.
 _JOB_VARIABLE = "LOFTLOCK_JOBS"
@@ -26,6 +26,35 @@ class Member(NamedTuple):
     name: bytes
     kind: Kind
     mode: Mode
+
+
+class Requester(Protocol):
+    """The part of a Hold that waits on behalf of intentions and jobs; see Hold."""
+
+    connection: Connection
+    name: str
+    is_try: bool
+    deadline: float
+    intentions: list[Any]
+    guards: list[NameSet]
+
+    def get_query_timeout(self) -> float:
+        """Return how long an administrative query may take."""
+
+    def sleep(self, duration: float) -> Steps[None]:
+        """Wait for `duration` seconds."""
+
+    def wait_for_batch(self, batch: Request) -> Steps[None]:
+        """Wait for the answers to try-locks."""
+
+    def create_member_hold(self, member: Member, flags: int, timeout: float) -> Requester:
+        """Return a requester of one lock."""
+
+    def try_acquire_member(self, member: Member) -> Steps[bool]:
+        """Return false after a conflict or a timeout."""
+
+    def abandon(self, confirmation: Request | None = None) -> None:
+        """Release every lock without waiting."""
 
 
 class Holder(NamedTuple):
@@ -66,7 +95,7 @@ class Relatives(NamedTuple):
         return any(h.mode.conflicts_with(mode) and h.sequence <= ticket for h in self.holders)
 
 
-def query_relatives(hold: Hold, member: Member) -> Steps[Relatives]:
+def query_relatives(hold: Requester, member: Member) -> Steps[Relatives]:
     """Return the relatives among the holders of `member`."""
     connection, command = hold.connection, create_locks_command(*member[:3])
     try:
@@ -93,7 +122,7 @@ def is_in_job() -> bool:
     return _JOB_VARIABLE in os.environ
 
 
-def find_job_lockspace(hold: Hold, members: list[Member]) -> Steps[bytes]:
+def find_job_lockspace(hold: Requester, members: list[Member]) -> Steps[bytes]:
     """Return the lockspace of the innermost exported job that holds one of `members`, or b""."""
     lockspace, pending = b"", list(members) if is_in_job() else []
     while pending:
@@ -112,7 +141,7 @@ def find_job_lockspace(hold: Hold, members: list[Member]) -> Steps[bytes]:
     return lockspace
 
 
-def find_file_job(hold: Hold, resolution: Resolution, modes: dict[Kind, Mode]) -> Steps[bytes]:
+def find_file_job(hold: Requester, resolution: Resolution, modes: dict[Kind, Mode]) -> Steps[bytes]:
     """Call `find_job_lockspace` for the names that identify a file."""
     names = resolution.path_names[:1] + resolution.names[-1:] * bool(resolution.file)
     members = [Member(*name[:2], kind, mode) for name in names for kind, mode in modes.items()]

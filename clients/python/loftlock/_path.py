@@ -66,6 +66,7 @@ class Resolution:
         "path_names",
         "pin",
         "primary_index",
+        "symlinks",
         "traces",
         "volume",
     )
@@ -81,6 +82,8 @@ class Resolution:
         self.directory_change_time: int | None = None  # see record_change_time
         # Of the last or first missing component, below the mount point of a Loftlock mount.
         self.entry_access_name = b""
+        # The inode of each traversed link of that mount, and whether it is the last component.
+        self.symlinks: list[tuple[int, bool]] = []
         self.volume = _NO_VOLUME
         self.pin: InodePin | None = None
         self.file: os.stat_result | None = None
@@ -191,7 +194,7 @@ def _resolve_names(
     excluded = frozenset() if may_block else list_blocking_mountpoints(int(time.monotonic()))
     for walk_count in range(1, _MAX_WALK_COUNT + 1):
         try:
-            prefixes, stats = _walk_path(path, excluded)
+            prefixes, stats, symlinks = _walk_path(path, excluded)
             break
         except _OtherPathError:  # A simultaneous rename also causes it.
             if not may_block:
@@ -222,6 +225,10 @@ def _resolve_names(
         inode = (stats[directory_depth - 1] if directory_depth else os.stat(b"/")).st_ino
         entry = prefixes[directory_depth]
         resolution.entry_access_name = b"access/%d/%s" % (inode, entry.rpartition(b"/")[2])
+    if symlinks and volume.loftlock_mountpoint:
+        resolution.symlinks = [
+            (s.st_ino, last) for s, last in symlinks if s.st_dev == deepest.st_dev
+        ]
     if volume.proxy_name:
         names.append(ResourceName(volume.lockspace, encode_name(volume.proxy_name)))
     resolution.path_names = [
@@ -277,15 +284,18 @@ def follow_directory(path: bytes, skipped: frozenset[bytes]) -> bytes:
 
 def follow_path(path: bytes, skipped: frozenset[bytes]) -> tuple[bytes, os.stat_result | None]:
     """Return where `path` leads, and that file. Nothing exists below the `skipped` mount points."""
-    prefixes, stats = _walk_path(path, frozenset(), skipped)
+    prefixes, stats, _ = _walk_path(path, frozenset(), skipped)
     exists = stats and len(stats) == len(prefixes)
     return prefixes[-1] if prefixes else b"/", stats[-1] if exists else None
 
 
 def _walk_path(
     path: bytes, excluded_mountpoints: frozenset[bytes], skipped: frozenset[bytes] = frozenset()
-) -> tuple[list[bytes], list[os.stat_result]]:
-    """Follow every link, even a dangling one. Return each prefix, and the existing ones' status."""
+) -> tuple[list[bytes], list[os.stat_result], list[tuple[os.stat_result, bool]]]:
+    """Follow every link, even a dangling one. Return each prefix, and the existing ones' status.
+
+    The last result has the status of each link, and whether it is the last component.
+    """
     reported_paths = {}  # what the kernel says of "." and of the links of procfs
     if not path.startswith(b"/"):
         reported_paths[b"."] = os.getcwdb()
@@ -293,7 +303,7 @@ def _walk_path(
     pending = path.split(b"/")[::-1]
     prefixes: list[bytes] = []
     stats: list[os.stat_result] = []
-    symlink_count = 0
+    symlinks: list[tuple[os.stat_result, bool]] = []
     while pending:
         component = pending.pop()
         if component in (b"", b"."):
@@ -320,8 +330,8 @@ def _walk_path(
             if error.errno != errno.EINVAL:
                 raise
             target = component  # The link was replaced, so look it up again.
-        symlink_count += 1
-        if symlink_count > _MAX_SYMLINK_COUNT:
+        symlinks.append((status, {b"", b"."}.issuperset(pending)))
+        if len(symlinks) > _MAX_SYMLINK_COUNT:
             raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), prefix)
         may_be_proc_link = status.st_size == 0 or stat.S_IMODE(status.st_mode) != 0o777
         if may_be_proc_link and target.startswith(b"/"):
@@ -332,7 +342,7 @@ def _walk_path(
             prefixes, stats = [], []
     for link, target in reported_paths.items():
         _check_same_path(link, target)
-    return prefixes, stats
+    return prefixes, stats, symlinks
 
 
 def _check_same_path(link: bytes, target: bytes) -> None:

@@ -10,7 +10,7 @@ import os
 import stat
 import time
 from collections.abc import Callable
-from typing import TYPE_CHECKING, cast
+from typing import cast
 
 from . import _wire
 from ._connection import list_holds
@@ -22,6 +22,7 @@ from ._errors import (
     StorageError,
     Timeout,
 )
+from ._hold import Hold
 from ._intention import GUARD_KIND, NESTED_KIND, format_tree_name
 from ._interrupts import reraise_interrupt
 from ._job import Member, find_job_lockspace
@@ -30,9 +31,6 @@ from ._options import LockOptions
 from ._path import Resolution, resolve_path
 from ._resource import Kind, Mode
 from ._steps import Steps
-
-if TYPE_CHECKING:
-    from ._hold import Hold
 
 # A job below a tree may need a further lock or file before it can finish. So the tree lock waits
 # in attempts, and holds nothing during the pause between two, which is half as long.

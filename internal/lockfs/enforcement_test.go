@@ -1,0 +1,317 @@
+package lockfs
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/testprocess"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/pathlock"
+)
+
+// shellJob is a shell in the root of a mount, which runs one line at a time.
+type shellJob struct {
+	f      *fixture
+	pid    int
+	input  io.WriteCloser
+	output *bufio.Reader
+	stderr outputBuffer
+	exited <-chan struct{}
+}
+
+// startJob starts a shell on a node, under `loftlock run` with arguments if there are any. It has the program as $L.
+func (f *fixture) startJob(node int, arguments ...string) *shellJob {
+	f.Helper()
+	if len(arguments) > 0 {
+		arguments = slices.Concat([]string{f.cluster.GetBinary(), "run"}, arguments)
+	}
+	arguments = append(arguments, "sh")
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Dir = f.mounts[node-1].mountpoint
+	command.Env = append(os.Environ(), loftlock.SocketVariable+"="+f.cluster.GetSocketPath(node), "L="+f.cluster.GetBinary())
+	input, err := command.StdinPipe()
+	f.check(err)
+	reader, writer, err := os.Pipe()
+	f.check(err)
+	defer writer.Close()
+	f.Cleanup(func() { _ = reader.Close() })
+	job := &shellJob{f: f, input: input, output: bufio.NewReader(reader)}
+	command.Stdout, command.Stderr = writer, &job.stderr
+	job.exited = testprocess.Start(f, command)
+	job.pid = command.Process.Pid
+	return job
+}
+
+// startLine returns the outcome of line.
+func (j *shellJob) startLine(line string) <-chan error {
+	return startOperation(func() error {
+		_, err := fmt.Fprintf(j.input, "{ %s; } </dev/null >&2; echo $?\n", line)
+		if status, _ := j.output.ReadString('\n'); err != nil || status != "0\n" {
+			return fmt.Errorf("%s: status %q: %s", line, status, &j.stderr)
+		}
+		return nil
+	})
+}
+
+func (j *shellJob) runLine(line string) {
+	j.f.Helper()
+	j.f.check(j.f.waitForResult(j.startLine(line)))
+}
+
+func (j *shellJob) finish() {
+	j.f.Helper()
+	j.f.check(j.input.Close())
+	clustertest.WaitUntil(j.f, "the job has exited", func() bool { return isClosed(j.exited) })
+}
+
+// waitForAccessWaiters returns once expectedCount requests wait for an access lock or an open lock.
+func (f *fixture) waitForAccessWaiters(expectedCount int) {
+	f.Helper()
+	client := clustertest.Dial(f, f.cluster, 1)
+	defer client.Close()
+	clustertest.WaitUntil(f, fmt.Sprintf("%d requests wait", expectedCount), func() bool {
+		listing, err := client.ListLocks(f.Context(), loftlock.LockFilter{WaitingOnly: true, Kind: new(loftlock.Open)})
+		return err == nil && len(slices.DeleteFunc(listing.Locks, func(lock loftlock.ListedLock) bool {
+			return !strings.HasPrefix(lock.Name, resource.AccessPrefix) && !strings.HasPrefix(lock.Name, inodeFamily)
+		})) == expectedCount
+	})
+}
+
+// startRead expects the content "new".
+func (f *fixture) startRead(path string) <-chan error {
+	const expected = "new"
+	return startOperation(func() error {
+		content, err := os.ReadFile(path)
+		if err == nil && string(content) != expected {
+			err = fmt.Errorf("%s has the content %q: expected %q", path, content, expected)
+		}
+		return err
+	})
+}
+
+func (f *fixture) waitForResults(results ...<-chan error) {
+	f.Helper()
+	for _, result := range results {
+		f.check(f.waitForResult(result))
+	}
+}
+
+func TestEnforcedLocks(t *testing.T) {
+	t.Parallel()
+	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
+		"Publish": testEnforcedPublish, "WaitsForOpenFile": testEnforcedLockWaitsForOpenFile, "Shared": testSharedEnforcedLock,
+		"TreeChanges": testEnforcedTreeHoldsBackChanges, "ReplacedTree": testEnforcedTreeIsReplaced, "Signals": testSignalsEndEnforcedWait,
+		"Descendants": testEnforcedLockAdmitsDescendants, "OutlastingFile": testFileOutlastsItsEnforcedLock, "Set": testEnforcedSet,
+		"Refusals": testEnforcementRefusals,
+	})
+}
+
+func testEnforcedPublish(f *fixture) {
+	f.runScript(`cd "$1"; mkdir publish links; cd publish; echo old | tee overwritten replaced linked other; ln linked ../links/link`)
+	for _, test := range []struct{ name, readName, firstHalf, secondHalf string }{
+		{"overwritten", "publish/overwritten", "printf ne > overwritten", "printf w >> overwritten"},
+		{"missing", "publish/missing", "printf ne > missing", "printf w >> missing"},
+		{"new/deep", "publish/new/deep", "mkdir new; printf ne > new/deep", "printf w >> new/deep"},
+		{"replaced", "publish/replaced", "printf ne > replaced", "printf new > temporary; mv temporary replaced"},
+		{"linked", "links/link", "printf ne > linked", "printf w >> linked"},
+	} {
+		_, _ = os.ReadFile(f.mounts[1].getPath(test.readName)) // The mount then has cached locks.
+		job := f.startJob(1, "--enforce", "publish/"+test.name)
+		job.runLine("cd publish; " + test.firstHalf)
+		local, remote := f.startRead(f.mounts[0].getPath(test.readName)), f.startRead(f.mounts[1].getPath(test.readName))
+		f.waitForAccessWaiters(2)
+		f.expectContent(f.mounts[1].getPath("publish/other"), "old\n")
+		job.runLine(test.secondHalf)
+		job.finish()
+		f.waitForResults(local, remote)
+	}
+}
+
+func testEnforcedLockWaitsForOpenFile(f *fixture) {
+	f.runScript(`cd "$1"; mkdir -p open/shot; echo old | tee open/shot/frame open/shot/other`)
+	for _, arguments := range [][]string{{"--enforce", "open/shot/frame"}, {"--enforce", "--tree", "open"}} {
+		reader := f.startJob(2)
+		reader.runLine("exec 3< open/shot/frame")
+		f.startJob(3).runLine("$L run -n -E9 " + strings.Join(arguments, " ") + " true; [ $? = 9 ]")
+		job := f.startJob(1, arguments...)
+		started := job.startLine("true")
+		f.waitForAccessWaiters(1)
+		reader.runLine("cat open/shot/frame; echo more >> open/shot/other; $L run open/shot/frame true")
+		f.expectPending("the enforced lock", started)
+		reader.finish()
+		f.waitForResults(started)
+		job.finish()
+	}
+}
+
+func testSharedEnforcedLock(f *fixture) {
+	f.runScript(`cd "$1"; mkdir shared; echo old > shared/frame`)
+	for _, arguments := range [][]string{{"-s", "--enforce", "shared/frame"}, {"-s", "--enforce", "--tree", "shared"}} {
+		opened := f.openFile(f.mounts[1].getPath("shared/frame"), os.O_RDONLY)
+		first, second := f.startJob(1, arguments...), f.startJob(3, arguments...)
+		first.runLine("cat shared/frame")
+		second.runLine("tee -a shared/frame 2>&1 | grep deadlock")
+		f.expectContent(f.mounts[1].getPath("shared/frame"), "old\n")
+		written := startOperation(func() error { return os.WriteFile(f.mounts[1].getPath("shared/frame"), []byte("old\n"), 0o644) })
+		f.waitForAccessWaiters(1)
+		first.finish()
+		f.expectPending("the write", written)
+		second.finish()
+		f.waitForResults(written)
+		f.check(opened.Close())
+	}
+}
+
+// The changes of the job's own node arrive under the kernel's lock of a directory that the job uses.
+func testEnforcedTreeHoldsBackChanges(f *fixture) {
+	for node := 1; node <= 2; node++ {
+		tree := fmt.Sprint("changes", node)
+		f.runScript(`cd "$1"; mkdir -p ` + tree + `/empty; cd ` + tree + `; echo old | tee removed renamed truncated linked ../incoming`)
+		lines := []string{
+			"echo new > created", "mkdir directory", "rmdir empty", "rm removed", "mv renamed renamed2", "mv ../incoming .", "ln linked link",
+			"ln -s linked symlink", "mkfifo fifo", "ls", "cd ..; mkdir " + tree + "/deeper",
+		}
+		var outsiders []*shellJob
+		for range lines {
+			outsiders = append(outsiders, f.startJob(node))
+			outsiders[len(outsiders)-1].runLine("cd " + tree)
+		}
+		job := f.startJob(1, "--enforce", "--tree", tree)
+		job.runLine("cd " + tree + `; before="$(ls)"`)
+		results := []<-chan error{startOperation(func() error { return os.Truncate(f.mounts[node-1].getPath(tree+"/truncated"), 0) })}
+		for index, line := range lines {
+			results = append(results, outsiders[index].startLine(line))
+		}
+		f.waitForAccessWaiters(len(results))
+		job.runLine(`echo job >> truncated && touch own && mv own ../own && [ "$(ls)" = "$before" ] && grep old truncated`)
+		job.finish()
+		f.waitForResults(results...)
+	}
+}
+
+func testEnforcedTreeIsReplaced(f *fixture) {
+	f.runScript(`cd "$1"; mkdir replaced; printf old > replaced/frame`)
+	job := f.startJob(1, "--enforce", "--tree", "replaced")
+	job.runLine("true")
+	early := f.startRead(f.mounts[1].getPath("replaced/frame"))
+	f.waitForAccessWaiters(1)
+	job.runLine("mv replaced previous; mkdir replaced; printf ne > replaced/frame")
+	late := f.startRead(f.mounts[2].getPath("replaced/frame"))
+	f.waitForAccessWaiters(2)
+	job.runLine("printf w >> replaced/frame")
+	job.finish()
+	f.waitForResults(early, late)
+}
+
+func testSignalsEndEnforcedWait(f *fixture) {
+	f.runScript(`cd "$1"; mkdir signals; echo old > signals/frame`)
+	job := f.startJob(1, "--enforce", "--tree", "signals")
+	job.runLine("true")
+	for _, test := range []struct {
+		line   string
+		signal syscall.Signal
+	}{
+		{"exec cat signals/frame", unix.SIGKILL}, {"exec mkdir signals/new", unix.SIGTERM},
+		{"trap 'exit 3' TERM; true < signals/frame", unix.SIGTERM}, {"trap 'exit 3' HUP; true > signals/new", unix.SIGHUP},
+	} {
+		outsider := f.startJob(2)
+		outsider.startLine(test.line)
+		f.waitForAccessWaiters(1)
+		f.check(unix.Kill(outsider.pid, test.signal))
+		clustertest.WaitUntil(f, test.line+" has exited", func() bool { return isClosed(outsider.exited) })
+		f.waitForAccessWaiters(0)
+	}
+	outsider := f.startJob(2)
+	opened := outsider.startLine("trap true USR1; true < signals/frame")
+	f.waitForAccessWaiters(1)
+	f.check(unix.Kill(outsider.pid, unix.SIGUSR1))
+	f.expectPending("an open that has got SIGUSR1", opened)
+	job.finish()
+	f.waitForResults(opened)
+}
+
+func testEnforcedLockAdmitsDescendants(f *fixture) {
+	f.runScript(`cd "$1"; mkdir job`)
+	job := f.startJob(1, "--enforce", "job/frame")
+	job.runLine(`$L run -n job/frame -c 'echo new > job/frame' && $L run -n -s job/frame cat job/frame`)
+	job.runLine(`$L run -n --enforce job/frame cat job/frame && $L run -n --write job/frame --write job/other cat job/frame`)
+	job.runLine(`$L run job/frame $L run -n -E9 job/frame true; [ $? = 9 ]`)
+	job.finish()
+	job = f.startJob(1, "--enforce", "--tree", "job")
+	job.runLine(`$L run -n --enforce job/frame cat job/frame && $L run -n --enforce --tree job $L run -n job/frame cat job/frame`)
+	job.finish()
+}
+
+func testFileOutlastsItsEnforcedLock(f *fixture) {
+	f.runScript(`cd "$1"; mkdir outlast`)
+	acquire := func(node int, options ...loftlock.Option) (*pathlock.Lock, error) {
+		return pathlock.AcquireScope(f.Context(), clustertest.Dial(f, f.cluster, node), loftlock.File{Path: f.mounts[node-1].getPath("outlast")},
+			loftlock.Write, loftlock.EX, pathlock.Scope{Tree: true, Enforce: true}, options...)
+	}
+	lock, err := acquire(1)
+	f.check(err)
+	opened := f.openFile(f.mounts[0].getPath("outlast/frame"), os.O_CREATE|os.O_WRONLY)
+	f.check(lock.Unlock(f.Context()))
+	_, err = acquire(2, loftlock.NoWait())
+	f.expectError("an enforced lock beside an open file", err, loftlock.ErrWouldBlock)
+	f.check(opened.Close())
+	lock, err = acquire(2)
+	f.check(err)
+	f.check(lock.Unlock(f.Context()))
+}
+
+func testEnforcedSet(f *fixture) {
+	f.runScript(`cd "$1"; mkdir set; printf old > set/frame.0400`)
+	job := f.startJob(1, "--enforce", "--write", "set/frame.####", "--frames", "1-300", "--")
+	job.runLine("printf ne > set/frame.0299")
+	read := f.startRead(f.mounts[1].getPath("set/frame.0299"))
+	f.waitForAccessWaiters(1)
+	f.expectContent(f.mounts[1].getPath("set/frame.0400"), "old")
+	job.runLine("printf w >> set/frame.0299")
+	job.finish()
+	f.waitForResults(read)
+}
+
+func testEnforcementRefusals(f *fixture) {
+	shell := f.startJob(1)
+	shell.runLine(`mkdir refusals; $L run --enforce refusals true 2>&1 | grep 'needs a tree lock'`)
+	shell.runLine(`$L run --enforce --lockspace other refusals/frame true 2>&1 | grep 'another lockspace'`)
+	shell.runLine(`$L run --enforce --tree refusals true 2>&1 > refusals/log | grep 'descriptor 1 has'`)
+}
+
+func TestEnforcedLockOutlastsRestarts(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, restartOptions)
+	f.runScript(`cd "$1"; mkdir shot used; printf old | tee shot/frame used/frame`)
+	reader := f.startJob(nodeCount)
+	reader.runLine("exec 3< used/frame")
+	job := f.startJob(1, "--enforce", "--tree", "shot")
+	job.runLine("printf ne > shot/frame")
+	var results []<-chan error
+	for _, mount := range f.mounts {
+		results = append(results, f.startRead(mount.getPath("shot/frame")))
+	}
+	f.waitForAccessWaiters(nodeCount)
+	f.restartMount(false)
+	for _, node := range []int{1, nodeCount} {
+		f.check(f.cluster.TerminateNode(node))
+		f.check(f.cluster.RestartNode(f.Context(), node))
+	}
+	f.waitForAccessWaiters(nodeCount)
+	job.runLine("$L run -n -E9 --enforce --tree used true; [ $? = 9 ]")
+	job.runLine("printf w >> shot/frame")
+	job.finish()
+	f.waitForResults(results...)
+}

@@ -1,0 +1,337 @@
+package lockfs
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+)
+
+// A change of names can bring one file under two path locks, or take a file from under the only name that its holder
+// has for it. The mount refuses the first with EBUSY. For the second it takes the file's flock resource on the holder's
+// behalf (journal/path-changes.md).
+
+// pathChange is one check. Its methods need the locks of the change, which keep path lookups of other nodes waiting.
+type pathChange struct {
+	fs   *fileSystem
+	ctx  context.Context
+	from caller
+	// proxies are taken before the change, and abandoned if it fails.
+	proxies []*proxyLock
+	// outdated has the proxies that the change makes unnecessary.
+	outdated []*proxyLock
+}
+
+// move is a file that gets a name. source has no parent for a new link, and file is nil for a new symbolic link.
+type move struct {
+	file                *node
+	source, destination entryName
+	// replaced is the file that had the name, or nil.
+	replaced *node
+}
+
+// runPathChange calls change unless one of moves, or the removal of one of removed, would give a file two holders.
+// Elements of removed may be nil.
+func (fs *fileSystem) runPathChange(from caller, moves []move, removed []*node, change func() error) (err error) {
+	if len(moves) == 0 && !slices.ContainsFunc(removed, func(target *node) bool { return isSymlink(target) || fs.findProxy(target) != nil }) {
+		return change()
+	}
+	ctx, cancel := from.newContext(fs.lifetime, false)
+	defer cancel()
+	c := pathChange{fs: fs, ctx: ctx, from: from}
+	for _, target := range removed {
+		if isSymlink(target) && err == nil {
+			err = c.checkSymlinkRemoval(target)
+		}
+	}
+	for _, next := range moves {
+		if err == nil {
+			err = c.checkMove(next)
+		}
+	}
+	if err == nil {
+		err = change()
+	} else if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	for _, proxy := range c.proxies {
+		proxy.start(err == nil)
+	}
+	for _, target := range removed {
+		var stat unix.Statx_t
+		if proxy := fs.findProxy(target); proxy != nil && (readStat(target.descriptor, "", &stat) != nil || stat.Nlink == 0) {
+			c.outdated = append(c.outdated, proxy)
+		}
+	}
+	for _, proxy := range c.outdated {
+		if err == nil {
+			proxy.release()
+		}
+	}
+	return err
+}
+
+// applyBesidePathLocks is apply within runPathChange.
+func (c *entryChange) applyBesidePathLocks() error {
+	first, last := c.entries[0], c.getLast()
+	var moves []move
+	removed := []*node{c.getVictim()}
+	if c.isRename() && first.child != nil && first.child != last.child {
+		moves, removed = append(moves, move{first.child, first.entryName, last.entryName, last.child}), append(removed, first.child)
+		if c.isExchange() && last.child != nil {
+			moves, removed = append(moves, move{last.child, last.entryName, first.entryName, first.child}), append(removed, last.child)
+		}
+	}
+	return c.fs.runPathChange(c.from, moves, removed, c.apply)
+}
+
+// addLink is runPathChange for change, which gives file another name. A nil file is a new symbolic link.
+func (fs *fileSystem) addLink(from caller, file *node, name entryName, change func() error) error {
+	return fs.runPathChange(from, []move{{file: file, destination: name}}, nil, change)
+}
+
+func isSymlink(target *node) bool { return target != nil && target.fileType == unix.S_IFLNK }
+
+// listPathHolders returns the holders of each of targets, apart from those in NL unless the kind is Open. If a silent master hides
+// them, it returns one without a process.
+func (c *pathChange) listPathHolders(targets ...loftlock.Resource) ([][]loftlock.LockEntry, error) {
+	holders, errs := make([][]loftlock.LockEntry, len(targets)), make([]error, len(targets))
+	query := func(index int) {
+		target := targets[index]
+		if target.Name == "" || len(target.Name) > loftlock.MaxNameLength {
+			return
+		}
+		dump, err := c.fs.queryLocks(c.ctx, target)
+		if err == nil && dump.DemotedNode != 0 && dump.DemotedNode == dump.MasterNode { // Only a request can tell.
+			if err = c.probeResource(target); errors.Is(err, loftlock.ErrWouldBlock) {
+				dump.Granted, err = []loftlock.LockEntry{{Mode: loftlock.EX}}, nil
+			}
+		}
+		holders[index], errs[index] = slices.DeleteFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
+			return holder.Mode == loftlock.NL && target.Kind != loftlock.Open
+		}), err
+	}
+	var queries sync.WaitGroup
+	for index := 1; index < len(targets); index++ {
+		queries.Go(func() { query(index) })
+	}
+	query(0)
+	queries.Wait()
+	return holders, errors.Join(errs...)
+}
+
+func (c *pathChange) probeResource(target loftlock.Resource) error {
+	lock, err := lockWithRetry(c.ctx, c.fs.client, target, loftlock.EX, tryOptions...)
+	if err != nil {
+		return err
+	}
+	return lock.Unlock(c.ctx)
+}
+
+func (c *pathChange) getResource(name string, kind loftlock.Kind) loftlock.Resource {
+	return loftlock.Resource{Lockspace: c.fs.lockspace, Name: name, Kind: kind}
+}
+
+// getEntryResource has no name for the zero entryName.
+func (c *pathChange) getEntryResource(name entryName) loftlock.Resource {
+	if name.parent == nil {
+		return loftlock.Resource{}
+	}
+	return c.getResource(formatEntryName(name.parent.inode, name.name), loftlock.Write)
+}
+
+// getPathNames returns the names of the path of name in both families.
+func (c *pathChange) getPathNames(name entryName) []string {
+	c.fs.mutex.Lock()
+	pathInMount := name.parent.buildPath() + "/" + name.name
+	c.fs.mutex.Unlock()
+	return []string{pathFamily + pathInMount, sourceFamily + path.Join("/", c.fs.source.pathInFileSystem, pathInMount)}
+}
+
+// listHoldersBelow returns the holders of the intention locks of name: CR for a reader, and PR for a writer.
+func (c *pathChange) listHoldersBelow(name entryName) ([]loftlock.LockEntry, error) {
+	var targets []loftlock.Resource
+	for _, pathName := range c.getPathNames(name) {
+		targets = append(targets, c.getResource(resource.FormatTreeName(pathName), loftlock.Open))
+	}
+	holders, err := c.listPathHolders(targets...)
+	// The other modes are those of tree locks, which also hold the entry.
+	return slices.DeleteFunc(slices.Concat(holders...), func(holder loftlock.LockEntry) bool {
+		return holder.PID != 0 && holder.Mode != loftlock.CR && holder.Mode != loftlock.PR
+	}), err
+}
+
+// isOwn reports whether holder is the caller's process or one of its ancestors.
+func (c *pathChange) isOwn(holder loftlock.LockEntry) bool {
+	return holder.Node == c.fs.client.Node() && slices.Contains(listProcesses(c.from.threadID), holder.PID)
+}
+
+func (c *pathChange) isSameJob(first, second loftlock.LockEntry) bool {
+	return first.PID != 0 && first.Node == second.Node && first.PID == second.PID || c.isOwn(first) && c.isOwn(second)
+}
+
+// checkSymlinkRemoval admits only a writer's change of the link that is the last component of its path.
+func (c *pathChange) checkSymlinkRemoval(link *node) error {
+	holders, err := c.listPathHolders(c.getResource(resource.FormatLinkName(link.inode), loftlock.Open))
+	if err != nil || len(holders[0]) == 0 {
+		return err
+	}
+	// Beside that writer, the other holders of the last component are waiters.
+	if slices.ContainsFunc(holders[0], func(holder loftlock.LockEntry) bool { return holder.Mode == loftlock.PR }) ||
+		!slices.ContainsFunc(holders[0], func(holder loftlock.LockEntry) bool { return holder.Mode == loftlock.NL && c.isOwn(holder) }) {
+		return unix.EBUSY
+	}
+	return nil
+}
+
+func (c *pathChange) checkMove(m move) error {
+	holders, err := c.listPathHolders(c.getEntryResource(m.destination), c.getEntryResource(m.source))
+	if err != nil {
+		return err
+	}
+	arriving, leaving := holders[0], holders[1]
+	if m.file == nil || isSymlink(m.file) {
+		return c.checkSymlinkArrival(m, arriving)
+	}
+	if m.file.isDirectory() {
+		if err := c.checkDirectoryMove(m); err != nil {
+			return err
+		}
+	}
+	if len(arriving)+len(leaving) == 0 {
+		return nil
+	}
+	flock := c.fs.getResource(flockFamily, m.file, loftlock.Write)
+	if holders, err = c.listPathHolders(flock); err != nil {
+		return err
+	}
+	fileHolders, proxy := holders[0], c.fs.findProxy(m.file)
+	if proxy != nil {
+		fileHolders = []loftlock.LockEntry{proxy.Holder}
+	}
+	if arriving, err = c.removeWaiters(arriving, m.replaced); err != nil {
+		return err
+	}
+	if leaving, err = c.removeWaiters(leaving, m.file); err != nil {
+		return err
+	}
+	for _, first := range arriving {
+		if slices.ContainsFunc(slices.Concat(leaving, fileHolders), func(second loftlock.LockEntry) bool {
+			return first.Mode.ConflictsWith(second.Mode) && !c.isSameJob(first, second)
+		}) {
+			return unix.EBUSY
+		}
+	}
+	switch {
+	case proxy != nil && len(arriving) > 0: // The holder has the new path, and would take the proxy for another holder.
+		c.outdated = append(c.outdated, proxy)
+	case len(fileHolders) > 0:
+	case len(arriving) == 0:
+		return c.addProxy(m.file.inode, c.getEntryResource(m.source), leaving)
+	case m.source.parent == nil:
+		// The search for hard links misses a holder whose directory has been renamed.
+		if holders, err = c.listPathHolders(c.getResource(c.getPathNames(m.destination)[1], loftlock.Write)); err == nil && len(holders[0]) == 0 {
+			return c.addProxy(m.file.inode, c.getEntryResource(m.destination), arriving)
+		}
+	}
+	return err
+}
+
+// removeWaiters removes the holders of an entry that wait for its file, which may be nil. They resolve their paths again.
+func (c *pathChange) removeWaiters(holders []loftlock.LockEntry, file *node) ([]loftlock.LockEntry, error) {
+	if len(holders) == 0 || file == nil {
+		return holders, nil
+	}
+	dump, err := c.fs.queryLocks(c.ctx, c.fs.getResource(flockFamily, file, loftlock.Write))
+	for _, waiter := range dump.Waiting {
+		holders = removeMatchingHolder(holders, waiter)
+	}
+	return holders, err
+}
+
+// checkSymlinkArrival admits a symbolic link only at a path that no lock traverses, and that only the caller's job holds.
+func (c *pathChange) checkSymlinkArrival(m move, arriving []loftlock.LockEntry) error {
+	below, err := c.listHoldersBelow(m.destination)
+	if err == nil {
+		arriving, err = c.removeWaiters(arriving, m.replaced)
+	}
+	if err == nil && (len(below) > 0 || slices.ContainsFunc(arriving, func(holder loftlock.LockEntry) bool { return !c.isOwn(holder) })) {
+		return unix.EBUSY
+	}
+	return err
+}
+
+// checkDirectoryMove compares the locks below the two paths.
+func (c *pathChange) checkDirectoryMove(m move) error {
+	leaving, err := c.listHoldersBelow(m.source)
+	if err != nil || len(leaving) == 0 {
+		return err
+	}
+	arriving, err := c.listHoldersBelow(m.destination)
+	for _, first := range arriving {
+		if slices.ContainsFunc(leaving, func(second loftlock.LockEntry) bool {
+			return (first.Mode != loftlock.CR || second.Mode != loftlock.CR) && !c.isSameJob(first, second)
+		}) {
+			return unix.EBUSY
+		}
+	}
+	nodes := map[uint32]bool{}
+	for _, holder := range leaving {
+		if err == nil && holder.Mode == loftlock.PR && !nodes[holder.Node] {
+			nodes[holder.Node], err = true, c.coverLinkedFiles(m.source, holder.Node)
+		}
+	}
+	return err
+}
+
+// maxListedCount is the highest value of loftlock.LockFilter.Limit.
+const maxListedCount = 4096
+
+// coverLinkedFiles adds a proxy for each file with several links that a client of node has locked below directory. The
+// search for hard links finds a holder by its path, which the move ends.
+func (c *pathChange) coverLinkedFiles(directory entryName, node uint32) error {
+	var listing loftlock.LockListing
+	pathName := c.getPathNames(directory)[1]
+	if err := c.fs.runQuery(c.ctx, func() (err error) {
+		listing, err = c.fs.client.ListLocks(c.ctx, loftlock.LockFilter{
+			Node: node, Lockspace: c.fs.lockspace, Kind: new(loftlock.Write), Directories: []string{pathName}, Limit: maxListedCount,
+		})
+		return err
+	}); err != nil {
+		return err
+	}
+	for _, held := range listing.Locks {
+		var stat unix.Statx_t
+		relativePath, isBelow := strings.CutPrefix(held.Name, pathName)
+		if held.IsWaiting || !isBelow || readStat(directory.parent.descriptor, directory.name+relativePath, &stat) != nil ||
+			stat.Mode&unix.S_IFMT == unix.S_IFDIR || stat.Nlink < 2 {
+			continue
+		}
+		if err := c.addProxy(stat.Ino, c.getResource(held.Name, loftlock.Write), []loftlock.LockEntry{held.LockEntry}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addProxy takes the flock resource of inode for the exclusive holder of name among holders, unless it has a holder.
+func (c *pathChange) addProxy(inode uint64, name loftlock.Resource, holders []loftlock.LockEntry) error {
+	index := slices.IndexFunc(holders, func(holder loftlock.LockEntry) bool { return holder.Mode.Covers(loftlock.PW) && holder.Sequence != 0 })
+	if index < 0 {
+		return nil
+	}
+	proxy, err := c.fs.newProxy(c.ctx, savedProxy{Inode: inode, HeldName: name.Name, Holder: holders[index]})
+	if errors.Is(err, loftlock.ErrWouldBlock) {
+		return nil
+	} else if err == nil {
+		c.proxies = append(c.proxies, proxy)
+	}
+	return err
+}
