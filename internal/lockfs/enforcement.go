@@ -184,13 +184,20 @@ func (c caller) hasTerminationSignal() bool {
 	return (readMask("SigPnd")|readMask("ShdPnd"))&^readMask("SigBlk")&terminationSignals != 0
 }
 
+// takeInterruption returns the error that has ended the wait of the restarted call, or nil.
+func (c *accessCall) takeInterruption() error {
+	value, _ := c.interruptions.LoadAndDelete(c.from.threadID)
+	err, _ := value.(error)
+	if err != nil {
+		c.calls.getCall(c.from.threadID).finish()
+	}
+	return err
+}
+
 // acquireHold returns the locks of the call, or the error with which its request must fail.
 func (c *accessCall) acquireHold() (*accesslock.Hold, error) {
-	if err, isFound := c.interruptions.LoadAndDelete(c.from.threadID); isFound {
-		if errno, _ := err.(unix.Errno); errno != 0 {
-			c.calls.getCall(c.from.threadID).finish()
-			return nil, errno
-		}
+	if err := c.takeInterruption(); err != nil {
+		return nil, err
 	}
 	hold, err := c.tryHold()
 	conflict, isConflict := errors.AsType[*accesslock.ConflictError](err)
@@ -214,30 +221,40 @@ func (c *accessCall) acquireHold() (*accesslock.Hold, error) {
 			return nil, err
 		}
 		// The holder may have replaced the file or a directory, so the kernel must look the path up again.
-		err = call.startRestart(restart{names: c.names})
+		call.finish()
 		call.retainUntilFinish(hold.Release, restartTimeout)
-		return nil, err
+		return nil, unix.ESTALE
 	}
+	return nil, c.restartAndWait(call, conflict)
+}
+
+// restartAndWait returns the error with which the request must fail, so that the caller waits without the kernel's locks.
+func (c *accessCall) restartAndWait(call *systemCall, conflict *accesslock.ConflictError) error {
 	for _, locked := range c.lockedNodes {
 		if locked.isDirectory() {
 			c.entries.expectRestart(locked)
 		}
 	}
-	return nil, call.startRestart(restart{names: c.names, prepare: func(from caller) {
+	return call.startRestart(restart{names: c.names, prepare: func(from caller) {
 		hold, err := c.waitAndHold(c.lifetime, from, conflict)
-		if err == nil {
+		if call.forgetRestartedRequest(); err == nil {
 			call.retainUntilFinish(hold.Release, restartTimeout)
 			return
 		}
 		// The restarted walk may fail, and then repeats no request.
-		c.interruptions.Store(from.threadID, unix.Errno(toStatus(err)))
+		c.interruptions.Store(from.threadID, err)
 		time.AfterFunc(restartTimeout, func() { c.interruptions.Delete(from.threadID) })
 	}})
 }
 
+// isExempt is true for the mount's own requests, and for those of unknown nodes.
+func (c *accessCall) isExempt() bool {
+	return len(c.names) == 0 || c.isOwnRequest(c.from.threadID) || c.moves.isOwnThread(c.from.threadID)
+}
+
 // run calls operation under the locks. If handle is not nil, they last until the handle that it then has is released.
 func (c *accessCall) run(handle *uint64, operation func() fuse.Status) fuse.Status {
-	if len(c.names) == 0 || c.isOwnRequest(c.from.threadID) || c.moves.isOwnThread(c.from.threadID) {
+	if c.isExempt() {
 		return operation()
 	}
 	hold, err := c.acquireHold()
@@ -250,10 +267,43 @@ func (c *accessCall) run(handle *uint64, operation func() fuse.Status) fuse.Stat
 	} else {
 		hold.Release()
 	}
-	if call := c.calls.findCall(c.from.threadID); call != nil && status != fuse.Status(unix.ESTALE) && call.isRestartOf(c.names) {
+	if call := c.calls.findCall(c.from.threadID); call != nil && status != fuse.Status(unix.ESTALE) && call.getState().wasStale {
 		call.finish()
 	}
 	return status
+}
+
+// Lookup implements fuse.RawFileSystem. A missing name waits for an exclusive lock, whose holder may be replacing it.
+func (e *enforcer) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	c := e.newCall(cancel, header, false).addChangedName(header.NodeId, name)
+	if hold := e.accessLocks.HoldCached(c.access); hold != nil {
+		defer hold.Release()
+		return e.fileSystem.Lookup(cancel, header, name, out)
+	}
+	isMissing := func(status fuse.Status) bool { return status == fuse.ENOENT || status.Ok() && out.NodeId == 0 }
+	status := e.fileSystem.Lookup(cancel, header, name, out)
+	if !isMissing(status) || c.isExempt() {
+		return status
+	}
+	if err := c.takeInterruption(); err != nil {
+		return toStatus(err)
+	}
+	call := e.calls.getCall(header.Pid)
+	state := call.getState()
+	if len(state.restart.names) > 0 || state.wasStale || mayCreateName(header.Pid) { // A change waits in its own request.
+		return status
+	}
+	c.access.PassesWaiters = true
+	hold, err := c.tryHold()
+	if conflict, isConflict := errors.AsType[*accesslock.ConflictError](err); isConflict {
+		err = c.restartAndWait(call, conflict)
+	}
+	if err != nil {
+		return toStatus(err)
+	}
+	defer hold.Release()
+	*out = fuse.EntryOut{} // An enforced lock may have ended since.
+	return e.fileSystem.Lookup(cancel, header, name, out)
 }
 
 // Open implements fuse.RawFileSystem.

@@ -119,12 +119,13 @@ func TestEnforcedLocks(t *testing.T) {
 }
 
 func testEnforcedPublish(f *fixture) {
-	f.runScript(`cd "$1"; mkdir publish links; cd publish; echo old | tee overwritten replaced linked other; ln linked ../links/link`)
+	f.runScript(`cd "$1"; mkdir publish links; cd publish; echo old | tee overwritten removed replaced linked other; ln linked ../links/link`)
 	for _, test := range []struct{ name, readName, firstHalf, secondHalf string }{
 		{"overwritten", "publish/overwritten", "printf ne > overwritten", "printf w >> overwritten"},
 		{"missing", "publish/missing", "printf ne > missing", "printf w >> missing"},
 		{"new/deep", "publish/new/deep", "mkdir new; printf ne > new/deep", "printf w >> new/deep"},
 		{"replaced", "publish/replaced", "printf ne > replaced", "printf new > temporary; mv temporary replaced"},
+		{"removed", "publish/removed", "rm removed", "printf new > removed"},
 		{"linked", "links/link", "printf ne > linked", "printf w >> linked"},
 	} {
 		_, _ = os.ReadFile(f.mounts[1].getPath(test.readName)) // The mount then has cached locks.
@@ -207,12 +208,15 @@ func testEnforcedTreeIsReplaced(f *fixture) {
 	job.runLine("true")
 	early := f.startRead(f.mounts[1].getPath("replaced/frame"))
 	f.waitForAccessWaiters(1)
-	job.runLine("mv replaced previous; mkdir replaced; printf ne > replaced/frame")
-	late := f.startRead(f.mounts[2].getPath("replaced/frame"))
+	job.runLine("mv replaced previous")
+	between := f.startRead(f.mounts[0].getPath("replaced/frame"))
 	f.waitForAccessWaiters(2)
+	job.runLine("mkdir replaced; printf ne > replaced/frame")
+	late := f.startRead(f.mounts[2].getPath("replaced/frame"))
+	f.waitForAccessWaiters(3)
 	job.runLine("printf w >> replaced/frame")
 	job.finish()
-	f.waitForResults(early, late)
+	f.waitForResults(early, between, late)
 }
 
 func testSignalsEndEnforcedWait(f *fixture) {
@@ -225,6 +229,7 @@ func testSignalsEndEnforcedWait(f *fixture) {
 	}{
 		{"exec cat signals/frame", unix.SIGKILL}, {"exec mkdir signals/new", unix.SIGTERM},
 		{"trap 'exit 3' TERM; true < signals/frame", unix.SIGTERM}, {"trap 'exit 3' HUP; true > signals/new", unix.SIGHUP},
+		{"trap 'exit 3' HUP; test -e signals/missing", unix.SIGHUP},
 	} {
 		outsider := f.startJob(2)
 		outsider.startLine(test.line)

@@ -240,11 +240,11 @@ func (c *systemCall) retainUntilFinish(release func(), timeout time.Duration) {
 	}
 }
 
-// isRestartOf reports whether the call has been restarted by a request for names.
-func (c *systemCall) isRestartOf(names []entryName) bool {
+// forgetRestartedRequest keeps only the fact of the restart, after which the call may send other requests than before.
+func (c *systemCall) forgetRestartedRequest() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.restart != nil && slices.EqualFunc(c.restart.names, names, func(a, b entryName) bool { return a.name == b.name })
+	c.restart, c.staleTime, c.remainingLookupCount = nil, time.Now(), maxWalkLookupCount
 }
 
 // finish follows the final request of a call.
