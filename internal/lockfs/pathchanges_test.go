@@ -2,6 +2,8 @@ package lockfs
 
 import (
 	"os"
+	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -105,9 +107,9 @@ func (f *fixture) waitForPathWaiter() {
 	f.Helper()
 	client := clustertest.Dial(f, f.cluster, 2)
 	clustertest.WaitUntil(f, "a path lock waits", func() bool {
-		listing, err := client.ListLocks(f.Context(), loftlock.LockFilter{
-			Node: 2, WaitingOnly: true, Directories: []string{pathFamily, flockFamily},
+		listing, err := client.ListLocks(f.Context(), loftlock.LockFilter{Node: 2, WaitingOnly: true, Kind: new(loftlock.Write)})
+		return err == nil && slices.ContainsFunc(listing.Locks, func(lock loftlock.ListedLock) bool {
+			return strings.HasPrefix(lock.Command, "run:")
 		})
-		return err == nil && len(listing.Locks) > 0
 	})
 }

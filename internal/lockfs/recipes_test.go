@@ -91,14 +91,15 @@ func testArchiveRecipe(f *fixture) {
 	locker, unmodified, archiver := f.startJob(2), f.startJob(3), f.startJob(1)
 	locker.runLine("mkdir -p archive/sq01/sh010")
 	finishLocker := locker.startGatedLine(`loftlock run archive/sq01/sh010/1 -c 'cat $GATE; echo 1 > archive/sq01/sh010/1'`)
-	finishUnmodified := unmodified.startGatedLine(`(cat $GATE; echo 2) > archive/sq01/sh010/2`)
+	finishUnmodified := unmodified.startGatedLine(`sh -c 'cat $GATE; echo 2' > archive/sq01/sh010/2`)
 	archived := archiver.startLine("archive archive/sq01 archive/sq01.tar")
 	f.expectPending("the archive", archived)
 	finishLocker()
 	f.expectPending("the archive", archived)
 	finishUnmodified()
 	f.waitForResults(archived)
-	locker.runLine(`[ "$(tar -xOf archive/sq01.tar | sort | xargs)" = "1 2" ] && [ ! -e archive/sq01 ]`)
+	locker.runLine(`[ "$(tar -xOf archive/sq01.tar | sort | xargs)" = "1 2" ]`)
+	locker.runLine("! stat archive/sq01")
 }
 
 func testFrameRangeRecipe(f *fixture) {
