@@ -121,6 +121,7 @@ func testFarmJobRecipe(f *fixture) {
 		mkdir farm/out1; loftlock run -s farm/assets/tree loftlock run farm/out1/frame cp farm/assets/tree farm/out1/frame; cat $GATE'`)
 	second.runLine("farm-job farm/assets farm/out2 cp -R farm/assets farm/out2")
 	second.runLine("LOCK_TIMEOUT=0.2 farm-job farm/assets farm/out1 true; [ $? = 75 ]")
+	second.runLine("loftlock locks farm/out1 | grep job=8812")
 	finishFirst()
 	second.runLine("farm-job farm/out1 farm/out3 cmp farm/out1/frame farm/out2/tree")
 }

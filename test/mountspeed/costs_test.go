@@ -47,6 +47,9 @@ func statMissing(directory string) error   { return statMissingFile(directory + 
 func createSample(directory string) error  { return createFile(directory + "/new") }
 func openDirectory(directory string) error { return statFile(directory + "/.") }
 
+// useDirectory has the mount take the two access locks that all readers in directory share. The first writer takes a third.
+func useDirectory(directory string) error { return statMissingFile(directory + "/other") }
+
 func readSample(directory string) error {
 	return readFile(directory+"/file", 0, costFileBytes, make([]byte, costFileBytes))
 }
@@ -80,12 +83,13 @@ var (
 	callCosts = []callCost{
 		{"FirstStat", openDirectory, statSample, costs{"GETATTR": 1, "GETXATTR": 1, "LOOKUP": 1, lockOperations: 3, sourceCalls: 5}},
 		{"RepeatedStat", statSample, statSample, costs{}},
-		{"FirstFailedStat", openDirectory, statMissing, costs{"LOOKUP": 1, sourceCalls: 1}},
+		{"FirstFailedStat", useDirectory, statMissing, costs{"LOOKUP": 1, sourceCalls: 1}},
+		{"FirstUseOfDirectory", openDirectory, useDirectory, costs{"LOOKUP": 1, lockOperations: 2, sourceCalls: 2}},
 		{"RepeatedFailedStat", statMissing, statMissing, costs{}},
-		{"FirstRead", openDirectory, readSample, costs{"FLUSH": 1, "GETXATTR": 1, "LOOKUP": 1, "OPEN": 1, "READ": 1, lockOperations: 4, sourceCalls: 10}},
+		{"FirstRead", useDirectory, readSample, costs{"FLUSH": 1, "GETXATTR": 1, "LOOKUP": 1, "OPEN": 1, "READ": 1, lockOperations: 4, sourceCalls: 10}},
 		{"RepeatedRead", repeatTwice(readSample), readSample, costs{"FLUSH": 1, "GETXATTR": 1, "OPEN": 1, sourceCalls: 4}},
-		{"Listing", openDirectory, listDirectory, costs{"OPENDIR": 1, "READDIR": 2, sourceCalls: 4}},
-		{"Creation", openDirectory, createSample, costs{"CREATE": 1, "FLUSH": 1, "GETATTR": 1, "LOOKUP": 1, lockOperations: 5, sourceCalls: 13}},
+		{"Listing", useDirectory, listDirectory, costs{"OPENDIR": 1, "READDIR": 2, sourceCalls: 4}},
+		{"Creation", useDirectory, createSample, costs{"CREATE": 1, "FLUSH": 1, "GETATTR": 1, "LOOKUP": 1, lockOperations: 6, sourceCalls: 13}},
 		{"Unlink", createSample, func(directory string) error { return unix.Unlink(directory + "/new") }, costs{"GETATTR": 2, "GETXATTR": 1, "LOOKUP": 1, "UNLINK": 1, lockOperations: 4, sourceCalls: 16}},
 		{"TenWrites", repeatTwice(writeTenBlocks), writeTenBlocks, costs{"FLUSH": 1, "OPEN": 1, "WRITE": 10, sourceCalls: 44}},
 		{"TenFlockPairs", repeatTwice(useNewFile(toggleFlock)), useNewFile(toggleFlock), costs{"FLUSH": 1, "OPEN": 1, "SETLKW": 20, lockOperations: 20, sourceCalls: 4}},
