@@ -440,8 +440,10 @@ class PathTest(ClusterTestCase):
             os.rename("mount-1/comp", "mount-1/v2/comp")
         lock = FileLock("mount-1/version/comp", client=self.first)
         lock.acquire()
-        os.remove("mount-1/version")
-        os.symlink("v3", "mount-1/version")
+        self.assertRaisesRegex(OSError, "busy", os.remove, "mount-1/version")
+        os.symlink("v3", "a/next")  # The source bypasses the mount.
+        os.rename("a/next", "a/version")
+        wait_until(lambda: os.readlink("mount-1/version") == "v3", "the mount shows the new link")
         self.assertRaisesRegex(loftlock.PathChangedError, "v3", lock.release)
 
     def start_mount(self, node):
