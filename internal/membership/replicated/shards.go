@@ -39,48 +39,89 @@ func (t *ShardTable) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// BackupTable is empty, or has the length of the ShardTable. It is encoded as Base64 text with seven varints for each shard.
+// Half of the shards can get other replicas in one view, and the voters keep many changes in memory. So these tables
+// are Base64 text of varints, each of which is the difference from the same field of the row before.
+
+func encodeRows(rowCount int, getRow func(index int) []uint32) []byte {
+	var data []byte
+	var previous []uint32
+	for index := range rowCount {
+		row := getRow(index)
+		if previous == nil {
+			previous = make([]uint32, len(row))
+		}
+		for column, value := range row {
+			data = binary.AppendVarint(data, int64(value)-int64(previous[column]))
+		}
+		copy(previous, row)
+	}
+	return base64.StdEncoding.AppendEncode(nil, data)
+}
+
+// decodeRows passes each row to addRow. limits has the largest value of each field.
+func decodeRows(text []byte, limits []uint32, addRow func(row []uint32)) error {
+	data, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return fmt.Errorf("table of %d characters is malformed: %w", len(text), err)
+	}
+	for row := make([]uint32, len(limits)); len(data) > 0; addRow(row) {
+		for column, limit := range limits {
+			difference, length := binary.Varint(data)
+			value := int64(row[column]) + difference
+			if length <= 0 || value < 0 || value > int64(limit) {
+				return fmt.Errorf("table of %d characters is malformed in field %d of a row", len(text), column)
+			}
+			row[column], data = uint32(value), data[length:]
+		}
+	}
+	return nil
+}
+
+// BackupTable is empty, or has the length of the ShardTable.
 type BackupTable []view.Backup
 
-// MarshalText implements encoding.TextMarshaler. Epochs are large, so each is relative to that of the shard before.
+// MarshalText implements encoding.TextMarshaler.
 func (t BackupTable) MarshalText() ([]byte, error) {
-	var data []byte
-	var last view.Backup
-	for _, backup := range t {
-		for _, field := range [...]int64{
-			int64(backup.Member), int64(backup.Arbiter), int64(backup.PreviousOwner), int64(backup.Previous.Member), int64(backup.Previous.Arbiter),
-			int64(backup.Epoch) - int64(last.Epoch), int64(backup.PreviousEpoch) - int64(last.PreviousEpoch),
-		} {
-			data = binary.AppendVarint(data, field)
+	var row [7]uint32
+	return encodeRows(len(t), func(index int) []uint32 {
+		b := &t[index]
+		row = [...]uint32{
+			uint32(b.Member), uint32(b.Arbiter), uint32(b.PreviousOwner), uint32(b.Previous.Member), uint32(b.Previous.Arbiter), b.Epoch, b.PreviousEpoch,
 		}
-		last = backup
-	}
-	return base64.StdEncoding.AppendEncode(nil, data), nil
+		return row[:]
+	}), nil
 }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (t *BackupTable) UnmarshalText(text []byte) error {
-	data, err := base64.StdEncoding.AppendDecode(nil, text)
-	isValid := err == nil
-	readField := func(base uint32, limit int64) int64 {
-		difference, length := binary.Varint(data)
-		value := int64(base) + difference
-		data, isValid = data[max(length, 0):], isValid && length > 0 && value >= 0 && value <= limit
-		return value
-	}
-	readID := func() view.MemberID { return view.MemberID(readField(0, math.MaxUint16)) }
-	readReplicas := func() view.Replicas { return view.Replicas{Member: readID(), Arbiter: readID()} }
 	*t = nil
-	for last := (view.Backup{}); isValid && len(data) > 0; *t = append(*t, last) {
-		last = view.Backup{
-			Replicas: readReplicas(), PreviousOwner: readID(), Previous: readReplicas(),
-			Epoch: uint32(readField(last.Epoch, view.MaxEpoch)), PreviousEpoch: uint32(readField(last.PreviousEpoch, view.MaxEpoch)),
-		}
-	}
-	if !isValid {
-		return fmt.Errorf("backup table of %d characters is malformed", len(text))
-	}
-	return nil
+	return decodeRows(text, append(slices.Repeat([]uint32{math.MaxUint16}, 5), view.MaxEpoch, view.MaxEpoch), func(row []uint32) {
+		*t = append(*t, view.Backup{
+			Replicas: view.Replicas{Member: view.MemberID(row[0]), Arbiter: view.MemberID(row[1])}, Epoch: row[5],
+			Previous: view.Replicas{Member: view.MemberID(row[3]), Arbiter: view.MemberID(row[4])}, PreviousEpoch: row[6],
+			PreviousOwner: view.MemberID(row[2]),
+		})
+	})
+}
+
+// BackupMoveList holds triples of a shard index and its new view.Replicas.
+type BackupMoveList [][3]uint16
+
+// MarshalText implements encoding.TextMarshaler.
+func (l BackupMoveList) MarshalText() ([]byte, error) {
+	var row [3]uint32
+	return encodeRows(len(l), func(index int) []uint32 {
+		row = [...]uint32{uint32(l[index][0]), uint32(l[index][1]), uint32(l[index][2])}
+		return row[:]
+	}), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (l *BackupMoveList) UnmarshalText(text []byte) error {
+	*l = nil
+	return decodeRows(text, slices.Repeat([]uint32{math.MaxUint16}, 3), func(row []uint32) {
+		*l = append(*l, [3]uint16{uint16(row[0]), uint16(row[1]), uint16(row[2])})
+	})
 }
 
 // applyMoves replaces the tables that c changes. A cluster has no BackupTable before its first backup.

@@ -26,6 +26,10 @@ func TestBackupTableFollowsMovesAndSurvivesEncoding(t *testing.T) {
 	if err := decoded.UnmarshalText(text); err != nil || !slices.Equal(decoded, expected) {
 		t.Errorf("%s decodes as %+v with the error %v", text, decoded, err)
 	}
+	moves, decodedMoves := BackupMoveList{{7, 60_000, 0}, {4095, 1, 2}}, BackupMoveList(nil)
+	if movesText, _ := moves.MarshalText(); decodedMoves.UnmarshalText(movesText) != nil || !slices.Equal(decodedMoves, moves) {
+		t.Errorf("the moves %v decode as %v", moves, decodedMoves)
+	}
 	for _, malformed := range []string{string(text[:4]), "!", "AQEBAQEBAQ=="} {
 		if err := decoded.UnmarshalText([]byte(malformed)); err == nil {
 			t.Errorf("%q decodes as %+v", malformed, decoded)

@@ -231,9 +231,8 @@ type Change struct {
 	Members    []Record    `json:"members,omitempty"`
 	Departures []Departure `json:"departures,omitempty"`
 	// Moves holds pairs of a shard index and its new owner, which may be the previous one.
-	Moves [][2]uint16 `json:"moves,omitempty"`
-	// BackupMoves holds triples of a shard index and its new view.Replicas.
-	BackupMoves [][3]uint16 `json:"backup_moves,omitempty"`
+	Moves       [][2]uint16    `json:"moves,omitempty"`
+	BackupMoves BackupMoveList `json:"backup_moves,omitempty"`
 }
 
 // SearchMember returns the index at which members, sorted by ID, has or would have id.
