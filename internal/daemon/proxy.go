@@ -188,14 +188,14 @@ func (d *Daemon) advanceProxies() {
 
 func (p *proxy) sendReplays() {
 	var frames []byte
-	count := min(len(p.unsent), max(proxyWindowCount-p.client.pending.count, 0))
+	count := min(len(p.unsent), max(proxyWindowCount-p.client.pending.countUnanswered(), 0))
 	for _, handle := range p.unsent[:count] {
 		var request wire.Request
 		_ = request.Decode(p.locks[handle].replay) // decodeReplays has checked it.
 		request.ID = handle
 		frames = request.Append(frames)
 	}
-	if p.unsent = p.unsent[count:]; count+len(p.refused)+p.client.pending.count == 0 {
+	if p.unsent = p.unsent[count:]; count+len(p.refused)+p.client.pending.countUnanswered() == 0 {
 		p.hasAdoptedLocks = true
 		for _, request := range p.requests {
 			if lock := p.findConvertedLock(request); lock != nil {

@@ -75,12 +75,17 @@ func (p *replayer) replayHeldLocks() error {
 	p.handles = make([][KindCount]uint32, p.paused.recordCount)
 	held := new(heldReplay)
 	held.changed.L = &held.mutex
-	go p.sendHeldLocks(held, p.connection, p.paused.recordCount)
+	var sender sync.WaitGroup
+	connection := p.connection
+	sender.Go(func() { p.sendHeldLocks(held, connection, p.paused.recordCount) })
 	held.mutex.Lock()
-	defer held.mutex.Unlock()
-	defer held.changed.Broadcast()
 	err := p.readHeldAnswers(held)
 	held.hasEnded = true
+	held.changed.Broadcast()
+	held.mutex.Unlock()
+	if err == nil { // The connection takes one write at a time. After an error its close ends the sender.
+		sender.Wait()
+	}
 	return err
 }
 
