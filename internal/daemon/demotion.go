@@ -25,8 +25,11 @@ func (d *Daemon) getSuspects() []view.MemberID {
 	return nil
 }
 
-// reportSuspects is called after each run of the engine.
+// reportSuspects is called after each run of the engine. It also reports the activity of a master without clients.
 func (d *Daemon) reportSuspects() {
+	if d.engine.TakeServiceLeaseDemand() {
+		d.reportActivity(0)
+	}
 	if !slices.Equal(d.engine.GetSuspects(), d.getSuspects()) {
 		d.demotion.suspects.Store(new(d.engine.GetSuspects()))
 		d.goroutines.Go(d.runner.ReportSuspects)

@@ -104,3 +104,6 @@ func (e *Engine) ListReplayedMembers() ReplayedMembers { return e.requester.List
 func (e *Engine) DescribeRequest(id SessionID, requestID uint32) *wire.ListedLock {
 	return e.requester.DescribeRequest(id, requestID)
 }
+
+// TakeServiceLeaseDemand reports whether the node has served a request, since the last call, that a service lease makes faster.
+func (e *Engine) TakeServiceLeaseDemand() bool { return e.master.TakeServiceLeaseDemand() }

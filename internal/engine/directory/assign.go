@@ -100,7 +100,7 @@ func (d *Directory) prioritizePlacement(groupCell arena.Cell) {
 func (d *Directory) findUserWithoutCredit(groupCell arena.Cell) view.MemberID {
 	users := d.listUsers(groupCell)
 	for index := range users.Len() {
-		if user := users.Get(index); !d.Network.HasCredit(user, network.Bulk) && d.claims[groupCell] == nil {
+		if user := users.Get(index); !d.Network.HasCredit(user, network.Bulk) && !d.canOmit(groupCell, user) {
 			return user
 		}
 	}
@@ -111,8 +111,8 @@ func (d *Directory) findUserWithoutCredit(groupCell arena.Cell) view.MemberID {
 func (d *Directory) assignGroup(groupCell arena.Cell) {
 	group, entry := d.Groups.Get(groupCell), d.getEntry(groupCell)
 	message := peer.Assign{Users: d.listUsers(groupCell), CellCount: entry.cellCount, KeepsValues: entry.flags&keepsValues != 0}
-	if bound := d.claims[groupCell]; bound != nil {
-		message.AbsentNode, message.Claim = bound.absentNode, bound.slots
+	if claim := d.claims[groupCell]; claim != nil {
+		message.HasClaim, message.Claim = true, *claim
 	}
 	target := d.chooseTarget(entry, message.Users)
 	switch {
@@ -173,7 +173,6 @@ func (d *Directory) handleAssignResult(sender view.MemberID, message peer.Assign
 	}
 	d.resumeLookups(message.Hash)
 	if message.Outcome == peer.AssignRebuilt {
-		d.deleteClaim(groupCell)
 		d.setState(groupCell, entryMastered)
 		return
 	}

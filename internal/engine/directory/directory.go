@@ -43,7 +43,7 @@ type Directory struct {
 	assignedCells, assignedRequestBytes int
 	// postponed is sorted by hash.
 	postponed []peer.LookupID
-	claims    map[arena.Cell]*claim // by group
+	claims    map[arena.Cell]*peer.Intents // by group
 
 	results  resultQueue
 	sender   copySender
@@ -64,7 +64,7 @@ func New(host *node.Node) *Directory {
 		shards:      make([]shardState, len(host.View.Shards)),
 		orphans:     network.NewWaitQueue[arena.Cell](host.Network),
 		sortedUsers: make(map[*entryRecord][]view.MemberID),
-		claims:      make(map[arena.Cell]*claim),
+		claims:      make(map[arena.Cell]*peer.Intents),
 	}
 	d.results = resultQueue{links: host.Network, heapBytes: host.Memory.HeapBytes}
 	d.sender = copySender{Node: host, source: d, copies: make([]outgoingCopy, len(d.shards)), barriers: make([]barrier, len(d.shards))}

@@ -142,6 +142,9 @@ func (d *Directory) setState(groupCell arena.Cell, state entryState) {
 	if entry.state == entryAssigned {
 		d.countAssignment(groupCell, -1)
 	}
+	if entry.state != entryMastered && state == entryMastered {
+		d.deleteClaim(groupCell)
+	}
 	d.stateCounts[entry.state]--
 	d.stateCounts[state]++
 	entry.state = state

@@ -10,7 +10,7 @@ import (
 // This file converts between entries and the messages that copy them. A copied entry is always in the state entryMastered,
 // even without a master, and has the flag isUnconfirmed. The scan finds its orphans once it has been inherited.
 
-// exportState omits the claim of a takeover, which bounds an earlier master.
+// exportState omits the claim of an orphan, which bounds an earlier master.
 func (d *Directory) exportState(groupCell arena.Cell) peer.EntryState {
 	entry := d.getEntry(groupCell)
 	state := peer.EntryState{
@@ -19,8 +19,8 @@ func (d *Directory) exportState(groupCell arena.Cell) peer.EntryState {
 	if entry.state == entryMastered || entry.state == entryAssigned {
 		state.Master = entry.master
 	}
-	if bound := d.claims[groupCell]; bound != nil && bound.absentNode == 0 {
-		state.HasClaim, state.Claim = true, bound.slots
+	if claim := d.claims[groupCell]; claim != nil && entry.state == entryMastered {
+		state.HasClaim, state.Claim = true, *claim
 	}
 	return state
 }

@@ -84,7 +84,10 @@ func (d *Directory) visitEntry(groupCell arena.Cell) {
 func (d *Directory) queueIfOrphaned(groupCell arena.Cell) {
 	entry := d.getEntry(groupCell)
 	if entry.state != entryOrphaned && !d.MayBeRunning(entry.master) && d.getShard(d.Groups.Get(groupCell).Hash).isComplete {
-		d.deleteClaim(groupCell) // only a takeover may rely on it
+		// A later master may have served the group, and one that keeps value blocks no longer observes its claim.
+		if entry.state != entryMastered || entry.master == 0 || d.IsAlive(entry.master) || entry.flags&keepsValues != 0 {
+			d.deleteClaim(groupCell)
+		}
 		d.setState(groupCell, entryOrphaned)
 		d.queueOrphan(groupCell, 0)
 	}

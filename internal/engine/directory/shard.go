@@ -192,5 +192,7 @@ func (d *Directory) dropUnreportedMaster(groupCell arena.Cell) {
 			return
 		}
 	}
-	entry.master, entry.flags = 0, entry.flags&^isUnconfirmed
+	if entry.flags &^= isUnconfirmed; d.IsAlive(entry.master) { // the claim of a dead master stays valid
+		entry.master = 0
+	}
 }

@@ -3,36 +3,41 @@ package directory
 import (
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/intent"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
 // A group that someone waits for is taken from a demoted master as from a dead one: it is rebuilt from its users, each
-// of which then ignores the old generation. That needs no help from the master, unless it is a user itself. In that
-// case its claim, if it has made one, bounds its locks until it answers; see master/claim.go.
+// of which then ignores the old generation. The rebuild omits the demoted users that the master's claim bounds; see package
+// intent. A claim describes the generation of an entry in entryMastered. In any other state it is that of the last
+// master that has served the group, and ends when the next one does.
 
-// claimCost is the memory that a claim is charged.
-const claimCost = 96
+// The memory that a claim is charged, with and without a record of its own.
+const claimCost, readOnlyClaimCost = 192, 24
 
-type claim struct {
-	slots peer.Slots
-	// absentNode is the master that has made the claim, once the group is being taken from it.
-	absentNode view.MemberID
+func getClaimCost(claim *peer.Intents) int {
+	if claim == intent.ReadOnly {
+		return readOnlyClaimCost
+	}
+	return claimCost
 }
 
 // handleClaim is a compare-and-swap on the generation. Without memory for the bound, the entry claims everything.
 func (d *Directory) handleClaim(sender view.MemberID, message peer.Claim) {
 	groupCell, entry := d.findEntry(message.Reference, entryMastered)
-	if entry == nil || !d.canChange(message.Hash) {
+	if entry == nil || !d.canChange(message.Hash) || message.ShardEpoch != d.GetShard(message.Hash).Epoch {
 		return
 	}
 	d.deleteClaim(groupCell)
 	if message.KeepsValues {
 		entry.flags |= keepsValues
-	} else if message.Slots != peer.AllSlots() {
-		d.storeClaim(groupCell, message.Slots)
+	} else if intent.IsBounded(&message.Intents, intent.OfDomain) {
+		d.storeClaim(groupCell, message.Intents)
 	}
-	d.logUpdate(groupCell, 0)
+	if d.logUpdate(groupCell, 0); message.Token == 0 {
+		return
+	}
 	timing := network.Lazy
 	if message.IsAwaited {
 		timing = network.Immediate
@@ -41,18 +46,28 @@ func (d *Directory) handleClaim(sender view.MemberID, message peer.Claim) {
 }
 
 // storeClaim takes a group without a claim, and does nothing while memory is short.
-func (d *Directory) storeClaim(groupCell arena.Cell, slots peer.Slots) {
-	if !d.Memory.IsUnderPressure() {
-		d.claims[groupCell] = &claim{slots: slots}
-		*d.Memory.HeapBytes += claimCost
+func (d *Directory) storeClaim(groupCell arena.Cell, claim peer.Intents) {
+	if d.Memory.IsUnderPressure() {
+		return
 	}
+	stored := intent.ReadOnly
+	if claim != *stored {
+		stored = new(claim)
+	}
+	d.claims[groupCell] = stored
+	*d.Memory.HeapBytes += getClaimCost(stored)
 }
 
 func (d *Directory) deleteClaim(groupCell arena.Cell) {
-	if d.claims[groupCell] != nil {
+	if deleted := d.claims[groupCell]; deleted != nil {
 		delete(d.claims, groupCell)
-		*d.Memory.HeapBytes -= claimCost
+		*d.Memory.HeapBytes -= getClaimCost(deleted)
 	}
+}
+
+// canOmit reports whether the next master can serve a group without user.
+func (d *Directory) canOmit(groupCell arena.Cell, user view.MemberID) bool {
+	return intent.CanOmit(d.claims[groupCell], d.View, user)
 }
 
 // recoverOnDemand has a group that someone waits for rebuilt ahead of others, if it needs that. It may delete the entry.
@@ -73,14 +88,11 @@ func (d *Directory) takeOver(groupCell arena.Cell) {
 	if d.results.hasResult(d.getBarrier(hash).member, entry.master, hash) {
 		return
 	}
-	bound, users := d.claims[groupCell], d.listUsers(groupCell)
+	users := d.listUsers(groupCell)
 	for index := range users.Len() {
-		if user := users.Get(index); d.Network.IsDemoted(user) && (user != entry.master || bound == nil) {
+		if user := users.Get(index); d.Network.IsDemoted(user) && !d.canOmit(groupCell, user) {
 			return
 		}
-	}
-	if bound != nil {
-		bound.absentNode = entry.master
 	}
 	d.TakeoverCount++
 	reference := peer.Reference{Hash: hash, Generation: entry.generation.Load()}

@@ -100,16 +100,17 @@ func (m *Master) prepareGroup(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, parked *parkedRequest, answer *peer.Answer,
 ) (cause waitCondition) {
 	if m.IsPartial(cell) {
-		if partial := m.findPartial(cell); !m.canServePartially(cell, partial, owner, acquisition) {
+		partial := m.findPartial(cell)
+		if list := m.checkPartialService(cell, partial, owner, acquisition); list != nil {
 			// A restart has every waiter repeated, and parking takes several times the memory of the waiter.
 			if !slices.ContainsFunc(partial.awaited, m.MayBeRunning) && m.isWaiting(cell, owner, answer.LockID) {
 				return waitCondition{} // the lock table answers that it still waits
 			}
-			return waitCondition{isPresent: true, isSilent: true, list: &partial.parked}
+			return waitCondition{isPresent: true, isSilent: true, list: list}
 		}
 		m.Counters.PartialGrantCount++
 	}
-	if cause = m.checkClaim(cell, groupCopy, owner, acquisition); cause.isPresent {
+	if cause = m.checkClaim(cell, groupCopy, owner, acquisition, parked != nil); cause.isPresent {
 		return cause
 	}
 	current := m.Delegator.findTerm(cell, groupCopy)

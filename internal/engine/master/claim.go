@@ -1,53 +1,38 @@
 package master
 
 import (
-	"time"
-
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/intent"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// No other node hears of the grants that a master makes to its own clients. So a group that its master uses can be
-// taken over only within the master's claim, which the directory holds: the slots outside which those clients hold and
-// await at most PR, apart from byte ranges. A group starts with a claim of everything, which needs no record and no message.
+// A group whose master and users fall silent together can be taken over only within the master's claim, which the
+// directory holds; see package intent. A group starts with a claim of everything, which needs no record and no message.
 //
-// The master narrows the claim of a group that other nodes read. Its own request outside the claim then waits until
-// the directory has confirmed a wider one. Without a service lease, any own request waits for a claim of everything:
-// the group's next master may already be giving out higher sequence numbers, and confirming releases.
+// narrowing.go decides when a claim shrinks. A request outside it then waits until the directory has confirmed a wider one.
+// Without a service lease, any request of a user whom the claim bounds waits until it no longer does: the group's next
+// master may already be giving out higher sequence numbers, and confirming releases.
 //
 // A takeover loses value blocks. The first request for one therefore waits until the directory has ruled takeovers out.
 
-const (
-	// claimCost is the memory that a claim is charged.
-	claimCost = 224
-	// A claim is narrowed after minReadCount requests of other nodes, and at most once in narrowingInterval.
-	minReadCount      = 8
-	narrowingInterval = time.Second
-	// maxNarrowingCount bounds the scans in one narrowingInterval, and so the own writes that wait for a claim.
-	maxNarrowingCount = 64
-	// The scan of a group below smallGroupCells needs no work budget.
-	smallGroupCells = 64
-	// readCounterCount is the number of groups whose requests can be counted at once.
-	readCounterCount = 4096
-)
+// The memory that a claim is charged, with and without a record of its own.
+const claimCost, readOnlyClaimCost = 448, 24
 
 type claim struct {
-	// The directory has at least confirmed, and will have requested once it answers token.
-	confirmed, requested peer.Slots
+	intent.Record
 	// token is zero if nothing is unanswered.
 	token uint32
 	// The group had not been taken over in confirmedEpoch. requestedEpoch is zero for the claim of a demoted node.
 	confirmedEpoch, requestedEpoch uint32
 	requestsValues                 bool
-	// wasWidened is set if a request has waited for the claim since it was narrowed.
-	wasWidened bool
+	// lackedLease is set if a request in parked has needed everything.
+	lackedLease bool
 	// isUnsent is set while the claim is in claimTable.unsent.
 	isUnsent bool
 	parked   []parkedKey
@@ -55,56 +40,63 @@ type claim struct {
 
 func (c *claim) isAwaited() bool { return len(c.parked) > 0 || c.requestsValues }
 
-type readCounter struct {
-	cell       arena.Cell
-	count      uint16
-	narrowedAt placement.ShortTick
-}
+// readOnlyClaim stands for the record of each copy that has claimed intent.ReadOnly under the service lease of its generation.
+var readOnlyClaim = &claim{Record: intent.NewRecord(*intent.ReadOnly)}
 
 type claimTable struct {
 	byCopy map[arena.Cell]*claim
 	// awaited holds the copies whose claims may be awaited.
 	awaited container.Queue[arena.Cell]
 	// unsent holds the copies whose claims may wait for credit.
-	unsent   network.WaitQueue[arena.Cell]
-	counters [readCounterCount]readCounter
-	// budgetTime is ahead of the clock by the share of narrowingInterval that recent scans have used.
-	budgetTime time.Duration
+	unsent network.WaitQueue[arena.Cell]
+	policy narrowingPolicy
 }
 
+// findOrAddClaim never returns readOnlyClaim.
 func (m *Master) findOrAddClaim(cell arena.Cell) *claim {
-	if m.claims.byCopy[cell] == nil {
-		all := peer.AllSlots()
-		epoch := node.GetEpoch(m.GetCopy(cell).generation.Load())
-		m.claims.byCopy[cell] = &claim{confirmed: all, requested: all, confirmedEpoch: epoch}
-		*m.Memory.HeapBytes += claimCost
+	found := m.claims.byCopy[cell]
+	if found != nil && found != readOnlyClaim {
+		return found
 	}
-	return m.claims.byCopy[cell]
+	confirmed := peer.AllIntents()
+	if m.deleteClaim(cell); found != nil {
+		confirmed = found.Confirmed
+	}
+	if confirmed.Master = m.Self; m.HasRack { // the domain's intents have every slot
+		confirmed.Rack = intent.HashRack(m.View.FindMember(m.Self))
+	}
+	added := &claim{Record: intent.NewRecord(confirmed), confirmedEpoch: node.GetEpoch(m.GetCopy(cell).generation.Load())}
+	m.claims.byCopy[cell] = added
+	*m.Memory.HeapBytes += claimCost
+	return added
 }
 
 // deleteClaim follows the end of a copy's generation, or the confirmation that it claims everything.
 func (m *Master) deleteClaim(cell arena.Cell) {
-	if deleted := m.claims.byCopy[cell]; deleted != nil {
+	switch deleted := m.claims.byCopy[cell]; deleted {
+	case nil:
+		return
+	case readOnlyClaim:
+		*m.Memory.HeapBytes -= readOnlyClaimCost
+	default:
 		m.wakeParked(&deleted.parked)
-		delete(m.claims.byCopy, cell)
 		*m.Memory.HeapBytes -= claimCost
 	}
+	delete(m.claims.byCopy, cell)
 }
 
 // checkClaim returns what a request must wait for, and asks the directory for it.
-func (m *Master) checkClaim(cell arena.Cell, groupCopy *Copy, owner view.MemberID, request *peer.Acquisition) waitCondition {
+func (m *Master) checkClaim(cell arena.Cell, groupCopy *Copy, owner view.MemberID, request *peer.Acquisition, wasParked bool) waitCondition {
 	switch {
 	case !m.AllowsDemotion || groupCopy.flags&keepsValues != 0:
 	case request.Options&peer.OptionValue != 0:
 		return m.awaitClaim(cell, m.claimValues(cell))
-	case owner != m.Self:
-		// A takeover can grant only what is compatible with PR, so other nodes' writers gain nothing from a narrow claim.
-		if m.ClaimsEagerly || hasReadItem(request) {
-			m.countRemoteRequest(cell, groupCopy)
+	default:
+		if !wasParked { // else it could undo the widening that it has waited for
+			m.observeRequest(cell, groupCopy, owner, request)
 		}
-	case len(m.claims.byCopy) > 0:
-		if current := m.claims.byCopy[cell]; current != nil && !m.claimSlots(cell, current, request) {
-			return m.awaitClaim(cell, current)
+		if current := m.claims.byCopy[cell]; current != nil && !m.coverRequest(cell, groupCopy, current, owner, request) {
+			return m.awaitClaim(cell, m.claims.byCopy[cell])
 		}
 	}
 	return waitCondition{}
@@ -134,106 +126,98 @@ func (m *Master) markValues(groupCopy *Copy) {
 func (m *Master) claimValues(cell arena.Cell) *claim {
 	current := m.findOrAddClaim(cell)
 	if !current.requestsValues {
-		current.requested, current.requestsValues, m.HasNewValues = peer.AllSlots(), true, true
+		current.Requested.Slots, current.requestsValues, m.HasNewValues = peer.AllIntents().Slots, true, true
 		m.claims.awaited.Push(cell)
 		m.requestClaim(cell, current, network.Immediate)
 	}
 	return current
 }
 
-// claimSlots reports whether the confirmed claim covers a request of the node's own clients.
-// The second request that it does not cover claims everything, so that a busy writer waits at most twice.
-func (m *Master) claimSlots(cell arena.Cell, current *claim, request *peer.Acquisition) (isCovered bool) {
-	hasLease, needed := m.HasServiceLease(current.confirmedEpoch), current.requested
-	isCovered = hasLease
-	for _, item := range request.Items[:request.ItemCount] {
-		needsSlot := !resource.PR.Covers(item.Mode) || request.File.Index == resource.SealFileIndex ||
-			!m.Table.IsReadable(locktable.Address{Group: cell, File: request.File, Kind: item.Kind}) // it may be granted later
-		if needsSlot && request.Range == nil && !current.confirmed.Contains(request.File.Index, item.Kind) {
-			needed.Add(request.File.Index, item.Kind)
-			isCovered = false
+// coverRequest reports whether the confirmed claim covers a request, and else asks for a wider one.
+func (m *Master) coverRequest(cell arena.Cell, groupCopy *Copy, current *claim, owner view.MemberID, request *peer.Acquisition) bool {
+	demand := intent.Demand{Intents: intent.FindIntents(&current.Confirmed, m.View, owner), FileIndex: request.File.Index}
+	if !intent.IsBounded(&current.Confirmed, demand.Intents) {
+		return true
+	}
+	epoch := current.confirmedEpoch
+	if current == readOnlyClaim {
+		epoch = node.GetEpoch(groupCopy.generation.Load())
+	}
+	demand.NeedsEverything, demand.IsDelegation = !m.HasServiceLease(epoch), request.File.Index == resource.DelegationFileIndex
+	if request.Range == nil && !m.isFailingTry(cell, owner, request) {
+		for _, item := range request.Items[:request.ItemCount] {
+			demand.Locks |= 1 << item.Kind
+			// A read that may wait could be granted after a takeover. A read-only group has no waiter.
+			if !resource.PR.Covers(item.Mode) || request.File.Index == resource.SealFileIndex ||
+				current != readOnlyClaim && !m.Table.IsReadable(locktable.Address{Group: cell, File: request.File, Kind: item.Kind}) {
+				demand.Writes |= 1 << item.Kind
+			}
 		}
 	}
-	if !hasLease || current.wasWidened && needed != current.requested {
-		needed = peer.AllSlots()
-	}
-	if needed != current.requested {
-		current.requested, current.wasWidened = needed, true
-		m.requestClaim(cell, current, network.Immediate)
-	}
-	return isCovered || current.confirmed == peer.AllSlots()
+	return m.coverDemand(cell, current, &demand)
 }
 
-func hasReadItem(request *peer.Acquisition) bool {
-	for _, item := range request.Items[:request.ItemCount] {
-		if resource.PR.Covers(item.Mode) {
-			return true
-		}
+// isFailingTry reports whether a request is a try-lock that changes nothing.
+func (m *Master) isFailingTry(cell arena.Cell, owner view.MemberID, request *peer.Acquisition) bool {
+	first := request.Items[0]
+	return request.IsTry && m.Table.HasConflictingHolder(
+		locktable.Address{Group: cell, File: request.File, Kind: first.Kind}, m.Table.FindLock(cell, owner, first.LockID), first.Mode)
+}
+
+func (m *Master) coverDemand(cell arena.Cell, current *claim, demand *intent.Demand) (isCovered bool) {
+	if current.Covers(demand) {
+		return true
+	}
+	if current == readOnlyClaim {
+		current = m.findOrAddClaim(cell)
+		m.scheduleReadOnly(cell, 0)
+	}
+	if current.lackedLease = current.lackedLease || demand.NeedsEverything; current.Widen(demand, m.canWidenBySlots()) {
+		m.recordWidening()
+		m.requestClaim(cell, current, network.Immediate)
 	}
 	return false
 }
 
-func (m *Master) countRemoteRequest(cell arena.Cell, groupCopy *Copy) {
-	if m.Groups.Get(groupCopy.Group).Location == 0 {
-		return
+// coverReplays reports whether the claim lets the node tell requester, which may be a successor, that it masters a copy.
+// If not, it asks for a wider one. A replay cannot wait for a claim, since a later one could pass it.
+func (m *Master) coverReplays(cell arena.Cell, requester view.MemberID) bool {
+	current, predecessor := m.claims.byCopy[cell], m.FindPredecessor(requester)
+	if current == nil || predecessor == 0 || !m.mayReplayOutsideClaim(cell, predecessor) {
+		return true
 	}
-	counter := &m.claims.counters[cell%readCounterCount]
-	if counter.cell != cell {
-		*counter = readCounter{cell: cell, narrowedAt: placement.ToShortTick(m.Now - 2*narrowingInterval)}
+	demand := intent.Demand{Intents: intent.FindIntents(&current.Confirmed, m.View, requester), NeedsEverything: true}
+	if current.token != 0 && !current.Covers(&demand) {
+		m.sendClaim(cell, current, network.Immediate) // the directory may have ignored it
 	}
-	counter.count = min(counter.count+1, minReadCount)
-	isDue := counter.count >= minReadCount && m.GetElapsed(counter.narrowedAt) > narrowingInterval &&
-		m.claims.budgetTime < m.Now+narrowingInterval
-	if (isDue || m.ClaimsEagerly) && (groupCopy.CellCount < smallGroupCells || m.Cells.HasWorkBudget()) {
-		counter.count, counter.narrowedAt = 0, placement.ToShortTick(m.Now)
-		m.narrowClaim(cell, groupCopy)
-	}
+	return m.coverDemand(cell, current, &demand)
 }
 
-// narrowClaim takes effect at once, and tells the directory lazily.
-func (m *Master) narrowClaim(cell arena.Cell, groupCopy *Copy) {
-	current := m.claims.byCopy[cell]
-	switch {
-	case !m.HasServiceLease(m.View.Epoch) || !m.IsStable(cell) || m.Memory.IsUnderPressure(),
-		m.FindPredecessor(m.Self) != 0: // a replay cannot wait for a claim
-		return
-	case current == nil:
-	case current.isAwaited():
-		return
-	case current.token != 0 || current.confirmedEpoch < m.GetShard(m.GetReference(groupCopy).Hash).Epoch:
-		m.requestClaim(cell, current, network.Immediate) // the directory has ignored the claim, or is a new one
-		return
-	case current.confirmed == peer.Slots{}:
-		return
-	}
-	m.claims.budgetTime = max(m.claims.budgetTime, m.Now) + narrowingInterval/maxNarrowingCount
-	needed := m.Table.FindReadableSlots(cell, m.GetIndexLimit(m.Groups.Get(groupCopy.Group)))
-	needed.Invert()
-	if groupCopy.flags&isSealed != 0 {
-		needed.Add(resource.SealFileIndex, resource.Meta)
-	}
-	if current = m.findOrAddClaim(cell); current.confirmed.Intersect(&needed) {
-		current.requested, current.wasWidened = current.confirmed, false
-		timing := network.Lazy
-		if m.ClaimsEagerly {
-			timing = network.Immediate
-		}
-		m.requestClaim(cell, current, timing)
-	}
+// mayReplayOutsideClaim reports whether a successor may add a lock to a copy that its predecessor did not have there, or be
+// in another domain.
+func (m *Master) mayReplayOutsideClaim(cell arena.Cell, predecessor view.MemberID) bool {
+	replaced := m.View.FindMember(predecessor)
+	successor := m.View.FindMember(replaced.Successor)
+	return m.isChild(cell) || successor != nil && intent.HashRack(successor) != intent.HashRack(replaced)
 }
 
 func (m *Master) requestClaim(cell arena.Cell, current *claim, timing network.Timing) {
+	m.allocateClaimToken(current)
+	m.sendClaim(cell, current, timing)
+}
+
+func (m *Master) allocateClaimToken(current *claim) {
 	current.token, current.requestedEpoch = m.AllocateToken(), 0
 	if m.View.Epoch >= m.ServiceEpoch {
 		current.requestedEpoch = m.View.Epoch
 	}
-	m.sendClaim(cell, current, timing)
 }
 
 // sendClaim may send nothing. A claim that is too wide at the directory is safe, and an awaited one waits for credit.
 func (m *Master) sendClaim(cell arena.Cell, current *claim, timing network.Timing) {
+	reference := m.GetReference(m.GetCopy(cell))
 	message := peer.Claim{
-		Reference: m.GetReference(m.GetCopy(cell)), Token: current.token, Slots: current.requested,
+		Reference: reference, Token: current.token, ShardEpoch: m.GetShard(reference.Hash).Epoch, Intents: current.Requested,
 		KeepsValues: current.requestsValues, IsAwaited: timing == network.Immediate,
 	}
 	if directory := m.GetDirectory(message.Hash); m.Network.HasCredit(directory, network.Notice) {
@@ -259,6 +243,7 @@ func (m *Master) SendClaims() {
 }
 
 // repeatClaims sends the claims again that are awaited. A directory ignores one during a recovery.
+// A request that has only lacked the service lease does not wait for the directory once that is back.
 func (m *Master) repeatClaims() {
 	isRepeated := make(map[arena.Cell]bool)
 	for range m.claims.awaited.Len() {
@@ -266,7 +251,10 @@ func (m *Master) repeatClaims() {
 		if current := m.claims.byCopy[cell]; current != nil && current.isAwaited() && !isRepeated[cell] {
 			isRepeated[cell] = true
 			m.sendClaim(cell, current, network.Immediate)
-			m.claims.awaited.Push(cell)
+			if m.claims.awaited.Push(cell); current.lackedLease && m.HasServiceLease(current.confirmedEpoch) {
+				current.lackedLease = false
+				m.wakeParked(&current.parked)
+			}
 		}
 	}
 }
@@ -277,11 +265,11 @@ func (m *Master) handleClaimed(_ view.MemberID, message peer.Claimed) {
 	if current == nil || current.token != message.Token {
 		return
 	}
-	current.confirmed, current.confirmedEpoch, current.token = current.requested, current.requestedEpoch, 0
+	current.Confirmed, current.confirmedEpoch, current.token = current.Requested, current.requestedEpoch, 0
 	if current.requestsValues {
 		groupCopy.flags |= keepsValues
 	}
-	if m.wakeParked(&current.parked); current.confirmed == peer.AllSlots() {
+	if m.wakeParked(&current.parked); !intent.IsBounded(&current.Confirmed, intent.OfDomain) {
 		m.deleteClaim(cell)
 	}
 }

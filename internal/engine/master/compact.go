@@ -8,7 +8,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
-	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/intent"
 )
 
 // A restart makes every group of its node a partial copy at once, and a transition is several times as large as a small
@@ -48,7 +48,7 @@ type compactState struct {
 }
 
 func newCompactRebuild(awaited []view.MemberID) rebuild {
-	return rebuild{awaited: slices.Clone(awaited), claim: peer.AllSlots(), isPartial: true}
+	return rebuild{awaited: slices.Clone(awaited), bound: intent.NewFullBound(), isPartial: true}
 }
 
 // findSet returns nil if id is zero.
@@ -80,7 +80,7 @@ func (m *Master) findOrCreateCompactSet(awaited []view.MemberID) compactSetID {
 // compactCopy makes a copy compact if it can be.
 func (m *Master) compactCopy(current *transition) {
 	state := current.rebuild
-	if state.absentNode != 0 || slices.ContainsFunc(state.awaited, func(id view.MemberID) bool { return !m.IsReplaced(id) }) {
+	if slices.ContainsFunc(state.awaited, func(id view.MemberID) bool { return !m.IsReplaced(id) }) {
 		return
 	}
 	if state.waiters.Len()+current.queues.Len() > maxCompactedEntryCount {

@@ -26,6 +26,7 @@ type unusedCopy struct {
 func (m *Master) RunHousekeeping() {
 	m.checkMigrations()
 	m.repeatClaims()
+	m.runReadOnlyAttempts()
 	m.startBackupScanIfDue()
 	m.largeGroups.RunHousekeeping()
 	m.reservations.RunHousekeeping()

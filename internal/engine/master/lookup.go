@@ -43,8 +43,8 @@ func (m *Master) handleForward(directory view.MemberID, message peer.Forward) {
 	}
 	reference := peer.Reference{Hash: message.Hash, Generation: message.Generation}
 	cell, groupCopy := m.FindActiveCopy(reference)
-	isAbsentNode := m.IsPartial(cell) && m.GetAbsentUser(cell) == message.Requester
-	if groupCopy == nil || isAbsentNode || !m.Network.HasCredit(message.Requester, network.Reply) {
+	if groupCopy == nil || m.lacksUser(cell, message.Requester) || !m.Network.HasCredit(message.Requester, network.Reply) ||
+		len(m.Network.Replaced) > 0 && !m.coverReplays(cell, message.Requester) {
 		m.bounceLookup(directory, message.LookupID)
 		return
 	}

@@ -112,6 +112,9 @@ func New(host *node.Node) (*Master, error) {
 		transfers:    network.NewWaitQueue[*transition](host.Network),
 		discards:     network.NewWaitQueue[*discard](host.Network),
 	}
+	for level := range m.claims.policy.readOnlyAttempts {
+		m.claims.policy.readOnlyAttempts[level] = container.NewQueue[readOnlyAttempt](host.Memory.HeapBytes)
+	}
 	m.claims.unsent = network.NewWaitQueue[arena.Cell](host.Network)
 	m.claims.byCopy, m.claims.awaited = make(map[arena.Cell]*claim), container.NewQueue[arena.Cell](host.Memory.HeapBytes)
 	m.superseded = supersededState{doubts: make(map[int]doubt)}

@@ -6,6 +6,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/intent"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
@@ -21,18 +22,22 @@ const sortWork = 8
 
 type rebuild struct {
 	previousGeneration uint64
-	// These hold the owners that have not finished, have not been sent a Collect, and not an ExpediteCollection.
+	// These hold the owners that have not finished, have not been sent a Collect, and not an ExpediteCollection, in ascending order.
 	awaited, unrequested, unexpedited []view.MemberID
 	hasReservation                    bool
 	isExpedited                       bool
 	size                              locktable.SizeEstimate
 	otherCells                        int
 	waiters                           container.Heap[arena.Cell] // by ticket
-	// absentNode, unless it is zero, is the owner without which the copy may be served in part; see partial.go.
-	absentNode view.MemberID
-	claim      peer.Slots
-	isPartial  bool
-	parked     []parkedKey
+	// claim is that of the previous master, or nil. bound limits the users that the copy lacked when it became partial.
+	claim     *peer.Intents
+	bound     intent.Bound
+	isPartial bool
+	// The requests in parked wait for the missing users, and those in parkedBehindHolders for a release.
+	parked, parkedBehindHolders []parkedKey
+	hasDeadUsers                bool
+	// lastUser is zero, or the missing user whose answer has completed the partial copy.
+	lastUser view.MemberID
 	// hasPlaceholders is set once the partial copy has kept a value block beyond the last lock that it knows.
 	hasPlaceholders bool
 }
@@ -55,8 +60,6 @@ func (m *Master) handleAssign(directory view.MemberID, message peer.Assign) {
 		owners:        make([]view.MemberID, 0, message.Users.Len()),
 		rebuild: &rebuild{
 			previousGeneration: message.PreviousGeneration,
-			absentNode:         message.AbsentNode,
-			claim:              message.Claim,
 			hasReservation:     message.CellCount != 0,
 			waiters:            container.NewHeap[arena.Cell](m.Memory.HeapBytes),
 		},
@@ -67,6 +70,9 @@ func (m *Master) handleAssign(directory view.MemberID, message peer.Assign) {
 		}
 	}
 	current.rebuild.awaited, current.rebuild.unrequested = slices.Clone(current.owners), slices.Clone(current.owners)
+	if message.HasClaim {
+		current.rebuild.claim = new(message.Claim)
+	}
 	if message.KeepsValues {
 		m.GetCopy(current.cell).flags |= keepsValues
 	}
@@ -177,10 +183,9 @@ func (m *Master) requestCollections(current *transition) {
 		return hasCredit
 	})
 	if blockers := slices.Concat(state.unrequested, state.unexpedited); len(blockers) > 0 {
-		if blockers[0] == state.absentNode { // it must not delay the others
-			slices.Reverse(blockers)
-		}
-		m.transfers.Add(blockers[0], class, current)
+		// A demoted user must not delay the others.
+		blocker := blockers[max(slices.IndexFunc(blockers, func(user view.MemberID) bool { return !m.canOmit(state, user) }), 0)]
+		m.transfers.Add(blocker, class, current)
 	}
 }
 
@@ -197,9 +202,14 @@ func (m *Master) handleCollectEnd(sender view.MemberID, message peer.CollectEnd)
 	if current == nil {
 		return
 	}
-	current.rebuild.awaited = slices.DeleteFunc(current.rebuild.awaited,
-		func(id view.MemberID) bool { return id == sender })
-	if len(current.rebuild.awaited) <= 1+len(m.Network.Replaced) {
+	state := current.rebuild
+	state.awaited = slices.DeleteFunc(state.awaited, func(id view.MemberID) bool { return id == sender })
+	if state.isPartial && len(state.awaited) == 0 {
+		state.lastUser = sender
+	} else if state.isPartial {
+		m.announceRebuild(current, func(owner view.MemberID) bool { return owner == sender })
+	}
+	if state.claim != nil || len(state.awaited) <= 1+len(m.Network.Replaced) {
 		m.continueRebuild(current)
 	}
 }
@@ -207,7 +217,7 @@ func (m *Master) handleCollectEnd(sender view.MemberID, message peer.CollectEnd)
 // continueRebuild asks the users and, once all have answered, sorts the waiters and activates the copy.
 func (m *Master) continueRebuild(current *transition) {
 	state := current.rebuild
-	isRequired := func(id view.MemberID) bool { return id != state.absentNode && !m.IsReplaced(id) }
+	isRequired := func(id view.MemberID) bool { return !m.canOmit(state, id) }
 	m.requestCollections(current)
 	switch copyState := m.GetCopy(current.cell).State; {
 	case len(state.awaited) == 0:
@@ -216,7 +226,7 @@ func (m *Master) continueRebuild(current *transition) {
 	case copyState == rebuilding:
 		m.startPartialService(current)
 		return
-	default: // the group is measured without the absent node, and must not count as empty
+	default: // the group is measured without the missing users, and must not count as empty
 		state.otherCells++
 	}
 	for state.waiters.Len() > 0 {
@@ -239,7 +249,7 @@ func (m *Master) finishRebuild(current *transition) {
 		network.Send(m.Network, current.peer, result)
 		return
 	}
-	m.announceRebuild(current, func(owner view.MemberID) bool { return !state.isPartial || owner == state.absentNode })
+	m.announceRebuild(current, func(owner view.MemberID) bool { return !state.isPartial || owner == state.lastUser })
 	if !state.isPartial {
 		network.Send(m.Network, current.peer, result)
 	}

@@ -31,7 +31,7 @@ type adoption struct {
 // allowsReplaySeal reports whether a full partial copy may be sealed for a successor, whose predecessor may have had the
 // only seal. The new one lacks the files that are not yet replayed, so no other node gets it while the copy is partial.
 func (r *rebuild) allowsReplaySeal() bool {
-	return len(r.awaited) == 1 && r.claim.Contains(resource.SealFileIndex, resource.Meta)
+	return len(r.awaited) == 1 && r.bound.MayHaveSeal()
 }
 
 func (m *Master) handleReplay(sender view.MemberID, message peer.Replay) {
@@ -321,8 +321,13 @@ func (m *Master) mayBeUnregistered(current *adoption, request *locktable.Request
 
 // mayBeFromParent reports whether a lock may have been in the fragment's parent, before that was sealed for the replay.
 func (m *Master) mayBeFromParent(current *adoption) bool {
-	group, delegated := m.Groups.Get(m.GetCopy(current.cell).Group), m.Delegator.terms[current.cell]
-	return current.predecessor != 0 && group.Shape == resource.Fragment &&
-		resource.GetDepth(m.Groups.LoadKey(group)) > 0 &&
+	delegated := m.Delegator.terms[current.cell]
+	return current.predecessor != 0 && m.isChild(current.cell) &&
 		(delegated == nil || delegated.CountDelegates() == len(delegated.ListDelegatesOf(current.predecessor)))
+}
+
+// isChild reports whether a copy is that of a fragment with a parent.
+func (m *Master) isChild(cell arena.Cell) bool {
+	group := m.Groups.Get(m.GetCopy(cell).Group)
+	return group.Shape == resource.Fragment && resource.GetDepth(m.Groups.LoadKey(group)) > 0
 }

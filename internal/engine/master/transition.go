@@ -150,6 +150,11 @@ func (m *Master) importEntries(reference peer.Reference, payload []byte) {
 	for entry := &reader.Entry; reader.Next(); {
 		if current.rebuild != nil {
 			current.rebuild.size.Add(entry)
+			if !isFull && current.rebuild.hasDeadUsers && m.contradictsDeadHolder(current, entry) {
+				m.chargeImport(current, groupCopy, previousLength)
+				m.abandonRebuild(current, peer.AssignUnbalanced)
+				return
+			}
 		}
 		if isFull = isFull || m.Cells.Len()+locktable.CountEntryCells(entry) > limit; !isFull {
 			m.importEntry(current, groupCopy, entry)
@@ -241,4 +246,5 @@ func (m *Master) activate(current *transition, generation uint64) {
 		}
 	}
 	m.endTransition(current.cell, MigrationAborted)
+	m.attemptReadOnly(current.cell, 0)
 }

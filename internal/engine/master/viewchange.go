@@ -146,16 +146,10 @@ func (m *Master) applyMembers(previousEpoch uint32, hasRemoved bool) {
 	}
 }
 
-// removeDeadUsers starts a takeover again if it has the locks of a dead node. The
-// absent node's old copy may purge them, and grant its own clients conflicting ones.
 func (m *Master) removeDeadUsers(current *transition) {
 	state, isDead := current.rebuild, func(id view.MemberID) bool { return !m.IsAlive(id) }
 	state.awaited = slices.DeleteFunc(state.awaited, isDead)
-	if slices.Contains(state.awaited, state.absentNode) && !m.IsReplaced(state.absentNode) &&
-		slices.ContainsFunc(current.owners, isDead) {
-		m.abandonRebuild(current, peer.AssignUnbalanced)
-	} else {
-		m.wakeParked(&state.parked)
-		m.transfers.Schedule(current)
-	}
+	state.hasDeadUsers = slices.ContainsFunc(current.owners, isDead)
+	m.wakeParked(&state.parked)
+	m.transfers.Schedule(current)
 }

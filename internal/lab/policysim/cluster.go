@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"log"
 	"math/rand/v2"
 	"slices"
@@ -30,6 +31,8 @@ type setup struct {
 	// capBytes defaults to the studio's proportion.
 	capBytes         int64
 	allowsDelegation bool
+	// rackCount, unless it is zero, puts the nodes into racks of consecutive numbers, and allows their demotion.
+	rackCount int
 }
 
 // newSetup returns the studio's load per node, with resourcesPerNode held resources.
@@ -91,8 +94,13 @@ func (c *cluster) addNodes(nodeCount int) {
 		next.Members = append(next.Members, view.Member{
 			ID: view.MemberID(number), Node: uint32(number), CapBytes: c.capBytes,
 		})
+		if c.rackCount > 0 {
+			next.Members[number-1].Rack = fmt.Sprint("rack-", (number-1)*c.rackCount/c.NodeCount)
+		}
 	}
-	next.Shards = view.AssignShards(next.Shards, next.Members, nil, next.Epoch)
+	if next.Shards = view.AssignShards(next.Shards, next.Members, nil, next.Epoch); c.rackCount > 0 {
+		next.AssignBackups(c.view)
+	}
 	c.applyView(&next)
 	for _, member := range next.Members[len(c.nodes):] {
 		n := &node{cluster: c, id: member.ID, jobs: make(map[uint32]*job), shotUses: make(map[workload.File]*job)}
@@ -100,7 +108,7 @@ func (c *cluster) addNodes(nodeCount int) {
 		var err error
 		config := engine.Config{
 			Self: member.ID, CapBytes: member.CapBytes, Seed: c.Seed, FailureTimeout: time.Minute,
-			Policy: placement.Options{Variant: c.variant},
+			Policy: placement.Options{Variant: c.variant}, AllowsDemotion: c.rackCount > 0,
 		}
 		n.engine, err = engine.New(config, c.view, n, c.now)
 		if err == nil {
@@ -110,6 +118,7 @@ func (c *cluster) addNodes(nodeCount int) {
 			log.Panic(err)
 		}
 		n.engine.SetLease(1000 * time.Hour)
+		n.engine.SetServiceLease(1000 * time.Hour)
 		if index := len(c.nodes); index < c.NodeCount {
 			n.generator = workload.NewGenerator(workload.NewPopulation(c.Spec, index))
 		}
@@ -140,6 +149,9 @@ func (c *cluster) runStep() {
 		n.engine.SetTime(c.now)
 	}
 	for _, current := range c.frames {
+		if int(current.receiver) > len(c.nodes) { // a silent node
+			continue
+		}
 		receiver := c.nodes[current.receiver-1]
 		if err := receiver.engine.Receive(current.sender, c.frameBytes[current.start:current.end]); err != nil {
 			log.Panic(err)

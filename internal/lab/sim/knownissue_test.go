@@ -48,8 +48,8 @@ func TestWriterDoesNotWaitForSilentBackup(t *testing.T) {
 	requireLastEvent(t, "start 3\nmove f 2\nlock 3a f NL\nlock 1a f EX value\nunlock 1a f value=old\nstall 2 3\nlock 1a f EX try\nwait 2s\n", "1a granted f EX")
 }
 
-// journal/rounds.md
-func TestGroupOfSilentRackIsServed(t *testing.T) {
+// journal/intents.md
+func TestWriterInGroupThatSilentRackReadsIsServed(t *testing.T) {
 	knownissue.ExpectFailure(t, "the last event is not")
-	requireLastEvent(t, "start 6 demotion racks\nmove f 2\nlock 5a f PR\nwait 1s\nbatch pause 2, pause 5\ndemote 2 5\nlock 3a f PR\n", "3a granted f PR")
+	requireLastEvent(t, "start 6 demotion racks\nmove f.1001 2\nlock 5a f.1001 PR\nwait 1s\nbatch pause 2, pause 5\ndemote 2 5\nlock 3a f.1002 EX\n", "3a granted f.1002 EX")
 }

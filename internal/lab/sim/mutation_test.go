@@ -24,8 +24,8 @@ var mutations = []mutation{
 	{"members get distinct numbers", "requester/combine.go", "sequence++", "sequence += 0"},
 	{"batch passes only new tickets", "locktable/batch.go", "waiter.getState() != ticketNew, ", ""},
 	{"copy without a predecessor takes only replays", "master/partial.go", "case slices.ContainsFunc(state.awaited, m.IsReplaced):", "case false:"},
-	{"predecessor claims everything", "master/compact.go", "claim: peer.AllSlots()", "claim: peer.Slots{}"},
-	{"predecessor voids the claim of a takeover", "master/partial.go", "state.claim = peer.AllSlots()", ""},
+	{"predecessor claims everything", "master/compact.go", "bound: intent.NewFullBound()", "bound: intent.Bound{}"},
+	{"predecessor voids the claim of a takeover", "master/partial.go", "state.bound = intent.NewFullBound()", ""},
 	{"replay waits for a running absent node", "master/replay.go", "partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning)", "false"},
 	{"adoption invalidates a writer's value", "master/replay.go", "if current.mayHaveLostStore() {", "if false {"},
 	{"generation check", "requester/answer.go", " && getReference(group, location) == reference", ""},
@@ -91,16 +91,16 @@ var mutations = []mutation{
 	{"no member joins a sent carrier", "requester/combine.go", "twinRequest.has(requestWasSent) || twinRequest.state != requestUnsent", "twinRequest == nil"},
 	{"takeover spares value blocks", "directory/takeover.go", " || entry.flags&keepsValues != 0", ""},
 	{"takeover is reported to the master", "directory/takeover.go", "network.Send(d.Network, entry.master, peer.Superseded", "network.Send(d.Network, 0, peer.Superseded"},
-	{"claim is a compare-and-swap", "directory/takeover.go", "if entry == nil || !d.canChange(message.Hash) {", "if entry == nil {\nnetwork.Send(d.Network, sender, peer.Claimed{Reference: message.Reference, Token: message.Token})"},
+	{"claim is a compare-and-swap", "directory/takeover.go", "if entry == nil || !d.canChange(message.Hash) || message.ShardEpoch != d.GetShard(message.Hash).Epoch {", "if entry == nil {\nnetwork.Send(d.Network, sender, peer.Claimed{Reference: message.Reference, Token: message.Token})"},
 	{"commit resets the claim", "directory/lookup.go", "d.deleteClaim(groupCell)", ""},
 	{"own write needs a claim", "master/claim.go", "!resource.PR.Covers(item.Mode) || ", ""},
 	{"own read that may wait needs a claim", "master/claim.go", "!m.Table.IsReadable(", "false && m.Table.IsReadable("},
 	{"own read needs the service lease", "node/demotion.go", "n.Now < n.ServiceLeaseDeadline && ", ""},
-	{"service lease covers no older generation", "master/claim.go", "m.HasServiceLease(current.confirmedEpoch)", "m.HasServiceLease(m.View.Epoch)"},
+	{"service lease covers no older generation", "master/claim.go", "= !m.HasServiceLease(epoch)", "= !m.HasServiceLease(max(epoch, m.View.Epoch))"},
 	{"service lease covers no older delegation", "requester/delegation.go", "d.HasServiceLease(held.epoch)", "d.HasServiceLease(d.GetOwnVersion())"},
 	{"claim includes the seal", "master/partial.go", "case len(request.File.Leaf) > 0 && ", "case false && "},
-	{"partial copy obeys the claim", "master/partial.go", " || state.claim.Contains(request.File.Index, item.Kind)", ""},
-	{"partial copy grants no write", "master/partial.go", "!resource.PR.Covers(item.Mode) || ", ""},
+	{"partial copy obeys the claim", "master/partial.go", "state.bound.MayConflict(request.File.Index, item.Kind, mode) || ", ""},
+	{"partial copy grants no write", "intent/intent.go", "if resource.PR.Covers(mode) {", "if true {"},
 	{"partial copy suspends its queues", "master/listener.go", "return (*Master)(l).IsPartial(group)", "return false"},
 	{"takeover restarts after a death", "master/viewchange.go", "slices.ContainsFunc(current.owners, isDead)", "false"},
 	{"doubtful copy is not reported", "master/superseded.go", "!m.Network.HasReceivedUpTo(current.directory, current.movedEpoch):", "false:"},
@@ -128,17 +128,34 @@ var rackMutations = []mutation{
 	{"result waits for the backup", "directory/copysender.go", "s.setBarrier(shardIndex, current.receiver)", ""},
 	{"backup gets a new user", "directory/lookup.go", "d.logUpdate(groupCell, lookup.Requester)", ""},
 	{"backup gets a new master", "directory/entry.go", "d.logChange(groupCell, previous, 0)", ""},
-	{"backup gets a claim", "directory/takeover.go", "d.logUpdate(groupCell, 0)", ""},
+	{"backup gets a claim", "directory/takeover.go", "d.logUpdate(groupCell, 0); ", ""},
 	{"results of an ended term are dropped", "directory/shard.go", "d.dropResults(previous)", ""},
 	{"bypassed copy is not inherited", "directory/arbiter.go", "a.bypassed[message.ShardIndex] = message.CopyVersion", ""},
 	{"only a complete copy is inherited", "directory/copyreceiver.go", "case isLastPair && last.phase == copyComplete:", "case isLastPair && previous.Member == r.Self:\nlast.version++\nfallthrough\ncase false:"},
 	{"only a copy of the last pair is inherited", "directory/copyreceiver.go", " && previous.Epoch == r.View.GetBackup(shardIndex).PreviousEpoch", ""},
 	{"creation needs a copy or all reports", "directory/lookup.go", "entry == nil && !shard.mayHide():", "entry == nil:"},
-	{"unreported copy is rebuilt", "directory/shard.go", "entry.master, entry.flags = 0, entry.flags&^isUnconfirmed", ""},
+	{"unreported copy is rebuilt", "directory/shard.go", "\t\tentry.master = 0\n", ""},
 	{"frozen value replaces a lost commit", "directory/shard.go", "case generation > message.MasterGeneration && ", "case false && "},
 	{"skipped term is doubted", "master/superseded.go", "mayHaveSkippedTerm && m.IsDemotedBefore(next)", "mayHaveSkippedTerm && false"},
 	{"takeover follows a held creation", "directory/takeover.go", "if d.results.hasResult(", "if false && d.results.hasResult("},
 	{"takeover waits for all reports", "directory/takeover.go", "!d.getShard(hash).isComplete || ", ""},
+}
+
+// intentMutations are caught by a script or by TestSeedsWithRackTakeovers.
+var intentMutations = []mutation{
+	{"claim covers the master's rack", "master/claim.go", "if !intent.IsBounded(&current.Confirmed, demand.Intents) {", "if owner != m.Self && current != readOnlyClaim {"},
+	{"outsider's write needs a claim", "master/claim.go", "demand.Intents) {", "demand.Intents) || demand.Intents == intent.OfOutsider {"},
+	{"read of the rack needs a claim", "intent/record.go", "kinds = d.Locks", ""},
+	{"narrowing keeps the rack's locks", "locktable/readable.go", "slots.Add(file.getIndex(), resource.Kind(kind))", "_ = kind"},
+	{"read-only claim needs a scan", "master/readonly.go", " || m.findWrittenSlots(cell, groupCopy) != (peer.Slots{})", " || peer.IntentCount == 0"},
+	{"other user needs the service lease", "master/claim.go", "= !m.HasServiceLease(epoch)", "= owner == m.Self && !m.HasServiceLease(epoch)"},
+	{"claim is of one shard term", "directory/takeover.go", " || message.ShardEpoch != d.GetShard(message.Hash).Epoch", ""},
+	{"claim ends with the next master's service", "directory/entry.go", "entry.state != entryMastered && state == entryMastered", "false"},
+	{"only a demoted user is omitted", "intent/intent.go", " && member.IsDemoted()", ""},
+	{"missing user is not told the master", "master/lookup.go", " || m.lacksUser(cell, message.Requester)", ""},
+	{"rack's delegate uses every slot", "locktable/readable.go", "return peer.AllSlots()", ""},
+	{"rack's delegation needs a claim", "intent/record.go", " || d.IsDelegation && intent == peer.DomainLocks", ""},
+	{"replay in a child needs a claim", "master/claim.go", "return m.isChild(cell) || ", "return "},
 }
 
 // valueMutations are caught by TestSeedsWithValues.
@@ -204,7 +221,7 @@ func TestMutations(t *testing.T) {
 	if mode == "" {
 		t.Skip("this test takes minutes: set LOFTLOCK_MUTATION_TESTS to 1, or to all to try every detector")
 	}
-	for _, tested := range slices.Concat(mutations, replayMutations, overlapMutations, rackMutations, reserveMutations, valueMutations, backupMutations, workerMutations, delegationMutations) {
+	for _, tested := range slices.Concat(mutations, replayMutations, overlapMutations, rackMutations, intentMutations, reserveMutations, valueMutations, backupMutations, workerMutations, delegationMutations) {
 		t.Run(tested.name, func(t *testing.T) {
 			t.Parallel()
 			binary, isCaught := buildMutant(t, tested, "."), false
@@ -216,6 +233,8 @@ func TestMutations(t *testing.T) {
 				candidates = []string{"TestScripts", "TestSeedsWithOverlappingFaults"}
 			case slices.Contains(rackMutations, tested):
 				candidates = []string{"TestScripts", "TestSeedsWithRacks"}
+			case slices.Contains(intentMutations, tested):
+				candidates = []string{"TestScripts", "TestSeedsWithRackTakeovers"}
 			case slices.Contains(reserveMutations, tested):
 				candidates = []string{"TestDeathAfterRefillLeavesEveryGroupMastered"}
 			case slices.Contains(valueMutations, tested):

@@ -43,6 +43,41 @@ func RunWithRacks(seed uint64, trace io.Writer) (Result, error) {
 	})
 }
 
+// RunWithRackTakeovers keeps superseded and partial copies in service while they lack several users. In each cycle a
+// master is silenced together with its rack, with workers, or both.
+func RunWithRackTakeovers(seed uint64, trace io.Writer) (Result, error) {
+	const cycleCount, phaseStepCount = 6, 300
+	return simulate(seed, trace, func(s *simulation) {
+		s.drawTakeoverScenario()
+		s.scenario.nodeCount, s.scenario.rackCount = 5+s.random.IntN(3), drawElement(s.random, 2, 3)
+		if s.scenario.readPercent = drawElement(s.random, 10, 40, 75, 92, 100); seed%2 == 0 {
+			s.workers = workerScenario{count: 1 + s.random.IntN(3), faultPeriod: drawElement(s.random, 100, 400)}
+			s.scenario.rackCount = drawElement(s.random, 0, s.scenario.rackCount)
+		}
+		s.join(s.scenario.nodeCount)
+		for range cycleCount {
+			s.takeReadSteps(s.random.IntN(phaseStepCount))
+			if s.random.IntN(2) == 0 {
+				s.settle()
+			}
+			s.silenceRack()
+			for range s.random.IntN(4) {
+				if s.takeReadSteps(s.random.IntN(phaseStepCount)); s.random.IntN(2) == 0 {
+					s.injectFaultBesideRack()
+				}
+			}
+			s.promoteAll()
+			s.takeReadSteps(s.random.IntN(phaseStepCount / 4))
+			s.endFaults()
+			if s.join(s.scenario.nodeCount - len(s.listServers())); s.random.IntN(4) != 0 {
+				s.releaseWriteLocks()
+				s.settle()
+			}
+		}
+		s.checkLiveness()
+	})
+}
+
 // getDomain returns the rack and site of the server with the given node number.
 func (s *scenario) getDomain(node uint32) (rack, site string) {
 	if s.rackCount == 0 {

@@ -29,3 +29,13 @@ func TestRackLossLeavesEveryGroupMastered(t *testing.T) {
 		t.Errorf("some kind of event never happened: %+v", total)
 	}
 }
+
+func TestSeedsWithRackTakeovers(t *testing.T) {
+	if runTracedSeed(t, RunWithRackTakeovers) {
+		return
+	}
+	total := sumResults(t, *seedCount, func(seed uint64) (Result, error) { return RunWithRackTakeovers(seed, nil) })
+	if !t.Failed() && *seedCount >= 300 && min(total.TakeoverCount, total.PartialGrantCount, total.DelegatedCount, total.FencedCount) == 0 {
+		t.Errorf("some kind of event never happened: %+v", total)
+	}
+}

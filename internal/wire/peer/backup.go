@@ -84,7 +84,7 @@ type EntryState struct {
 	Master     view.MemberID
 	// KeepsValues and Claim repeat the master's Claim.
 	KeepsValues, HasClaim bool
-	Claim                 Slots
+	Claim                 Intents
 	// HasUnlistedUsers makes every member count as a user.
 	HasUnlistedUsers bool
 }

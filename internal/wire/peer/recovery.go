@@ -35,9 +35,9 @@ type Assign struct {
 	IsForced bool
 	// KeepsValues repeats an earlier master's Claim.
 	KeepsValues bool
-	// AbsentNode, unless it is zero, is a demoted user whose locks are bounded by Claim.
-	AbsentNode view.MemberID
-	Claim      Slots
+	// Claim is that of the previous master, if HasClaim is set.
+	HasClaim bool
+	Claim    Intents
 }
 
 // Code implements Message.
@@ -48,9 +48,7 @@ func (m Assign) Code(c *Coder) Assign {
 	codeBytes(c, (*[]byte)(&m.Users))
 	code64(c, &m.PreviousGeneration)
 	code32(c, &m.CellCount)
-	codeFlags(c, &m.IsForced, &m.KeepsValues)
-	code16(c, &m.AbsentNode)
-	if m.AbsentNode != 0 {
+	if codeFlags(c, &m.IsForced, &m.KeepsValues, &m.HasClaim); m.HasClaim {
 		m.Claim.code(c)
 	}
 	return m

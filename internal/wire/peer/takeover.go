@@ -23,12 +23,12 @@ func (m Superseded) Code(c *Coder) Superseded {
 	return m
 }
 
-// Claim replaces the directory's bound on what the clients of a group's master may have. Outside Slots they hold and
-// await at most PR. The directory answers with Claimed, and only if the sender still masters that generation.
+// Claim replaces the directory's bound on what a group's users may have. The directory accepts it only in ShardEpoch, and
+// only if the sender still masters that generation. It then answers with Claimed, unless Token is zero.
 type Claim struct {
 	Reference
-	Token uint32
-	Slots Slots
+	Token, ShardEpoch uint32
+	Intents           Intents
 	// KeepsValues says that the group may have a value block, so that it must not be taken over.
 	KeepsValues bool
 	// IsAwaited says that a request waits for the answer.
@@ -40,7 +40,8 @@ func (m Claim) Code(c *Coder) Claim {
 	c.begin(TypeClaim)
 	m.code(c)
 	code32(c, &m.Token)
-	m.Slots.code(c)
+	code32(c, &m.ShardEpoch)
+	m.Intents.code(c)
 	codeFlags(c, &m.KeepsValues, &m.IsAwaited)
 	return m
 }
