@@ -49,6 +49,7 @@ type Entry struct {
 	request      loftlock.Request
 	requestMode  loftlock.Mode // what request adds to the lock
 	waiters      []*waiter
+	requestEnded chan struct{} // nil until WaitForRequest needs it
 	element      *list.Element // in Cache.active
 	state        entryState
 	reason       Reason // of the revocation in progress
@@ -83,6 +84,22 @@ func (e *Entry) Prefetch(mode loftlock.Mode) { e.requestWithoutPin(mode, loftloc
 
 // Request is like [Entry.Prefetch], but its request queues behind conflicting locks.
 func (e *Entry) Request(mode loftlock.Mode) { e.requestWithoutPin(mode, loftlock.Option{}) }
+
+// WaitForRequest returns once the entry's present request, if it has one, has a result, or once ctx has ended.
+func (e *Entry) WaitForRequest(ctx context.Context) {
+	e.mutex.Lock()
+	if e.state == stateRequested && e.requestEnded == nil {
+		e.requestEnded = make(chan struct{})
+	}
+	ended := e.requestEnded
+	e.mutex.Unlock()
+	if ended != nil {
+		select {
+		case <-ended:
+		case <-ctx.Done():
+		}
+	}
+}
 
 func (e *Entry) requestWithoutPin(mode loftlock.Mode, option loftlock.Option) {
 	e.mutex.Lock()
@@ -170,6 +187,10 @@ func (e *Entry) sendRequest(mode loftlock.Mode, option loftlock.Option) {
 func (e *Entry) finishRequest(result loftlock.Result, isPrefetch bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if e.requestEnded != nil {
+		defer close(e.requestEnded)
+		e.requestEnded = nil
+	}
 	refusal, isRefused := errors.AsType[*loftlock.MemoryLimitError](result.Err)
 	switch {
 	case result.Err == nil:

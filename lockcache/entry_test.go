@@ -209,3 +209,19 @@ func TestFailedPrefetchDoesNotFailPinAndCancellationWithdrawsRequest(t *testing.
 	waitForPin(context.Canceled)
 	f.ExpectRequest(wire.RequestCancel)
 }
+
+func TestWaitForRequest(t *testing.T) {
+	f, ctx := newFixture(t, lockcache.Config{}), clustertest.NewContext(t)
+	f.entry.WaitForRequest(ctx)
+	f.entry.Prefetch(loftlock.PR)
+	modes := make(chan loftlock.Mode)
+	go func() {
+		f.entry.WaitForRequest(ctx)
+		modes <- f.entry.Mode()
+	}()
+	time.Sleep(silenceDuration)
+	f.grantRequest(wire.RequestLock, 1)
+	if mode := <-modes; mode != loftlock.PR || ctx.Err() != nil {
+		t.Fatalf("the wait ended with mode %v and error %v: expected PR and none", mode, ctx.Err())
+	}
+}

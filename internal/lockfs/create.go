@@ -95,7 +95,9 @@ func (c *creation) runWithParent(required claim) error {
 		c.parentGrant = pin.Sequence()
 	}
 	if err == nil && c.fs.source.isNFS { // Only the open lock keeps the file once the directory's lock is free.
-		c.opened, err = c.fs.startOpen(c.from, c.child, c.in.Flags)
+		if c.opened, err = c.fs.startOpen(c.from, c.child, c.in.Flags); err == nil && c.isNew {
+			c.fs.acceptNewAttributes(c.child)
+		}
 	}
 	return err
 }
@@ -109,9 +111,7 @@ func (c *creation) reportFile(out *fuse.EntryOut) error {
 	isCacheable := fs.entries.prepareLookup(c.parent, child)
 	pins, isPinned := fs.tryPinLocks(claimMeta(c.parent, loftlock.EX), claimMeta(child, loftlock.PR), claimData(child, loftlock.EX))
 	defer pins.unpinAll()
-	var stat unix.Statx_t // A local call can have renamed the file through an alias of the directory.
-	if !isPinned || pins[0].Sequence() != c.parentGrant ||
-		readStatWithFlags(c.parent.descriptor, c.name, fs.source.getStatFlags(), &stat) != nil || stat.Ino != child.inode {
+	if !isPinned || pins[0].Sequence() != c.parentGrant || !fs.isNameOf(c.entryName, child) {
 		return fs.reportEntry(c.in.Pid, c.entryName, child, false, out)
 	}
 	fs.mutex.Lock()
@@ -119,7 +119,7 @@ func (c *creation) reportFile(out *fuse.EntryOut) error {
 	fs.mutex.Unlock()
 	err := fs.reportEntry(c.in.Pid, c.entryName, child, true, out)
 	if err == nil && isCacheable {
-		out.SetEntryTimeout(fs.entries.cacheEntry(&c.in.InHeader, c.entryName, child, out.AttrTimeout()))
+		fs.entries.cacheReply(&c.in.InHeader, c.entryName, child, out)
 	}
 	return err
 }

@@ -166,12 +166,12 @@ var direntBuffers = sync.Pool{New: func() any { return new(direntBuffer) }}
 func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	opened := fs.getHandle(in.Fh)
 	return toStatus(fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
-		return fs.readEntries(opened, in, out)
+		return fs.readEntries(opened, in, in.Size, out.AddDirEntry)
 	}, fs.claimDirectory(opened.node, names.Read)))
 }
 
-// readEntries needs the meta lock of the directory.
-func (fs *fileSystem) readEntries(opened *handle, in *fuse.ReadIn, out *fuse.DirEntryList) error {
+// readEntries calls add until that fails, and reads up to readBytes at a time. It needs the meta lock of the directory.
+func (fs *fileSystem) readEntries(opened *handle, in *fuse.ReadIn, readBytes uint32, add func(fuse.DirEntry) bool) error {
 	descriptor := opened.descriptor
 	if _, err := unix.Seek(descriptor, int64(in.Offset), io.SeekStart); err != nil {
 		var stat unix.Statx_t
@@ -184,7 +184,7 @@ func (fs *fileSystem) readEntries(opened *handle, in *fuse.ReadIn, out *fuse.Dir
 	defer direntBuffers.Put(buffer)
 	// A signal or hidden names shorten a result. An empty reply ends a listing, and overlayfs reads only one.
 	for {
-		length, err := unix.Getdents(descriptor, buffer[:min(in.Size, maxDirentBytes)])
+		length, err := unix.Getdents(descriptor, buffer[:min(readBytes, maxDirentBytes)])
 		if length <= 0 {
 			return err
 		}
@@ -193,7 +193,7 @@ func (fs *fileSystem) readEntries(opened *handle, in *fuse.ReadIn, out *fuse.Dir
 			offset += next.Parse(buffer[offset:])
 			if fs.source.isHiddenName(next.Name) { // The mount that has hidden it may have ended.
 				fs.hidden.scheduleDeletion(in.Caller, entryName{opened.node, next.Name})
-			} else if !out.AddDirEntry(next) {
+			} else if !add(next) {
 				return nil
 			}
 		}

@@ -41,6 +41,8 @@ type entryCache struct {
 	waiterCount atomic.Int64
 	// pendingEntries has the pending entry of each thread. fileSystem.mutex guards it.
 	pendingEntries map[uint32]*pendingEntry
+	// pendingListings has those of them that are listings.
+	pendingListings []*pendingEntry
 }
 
 // cachedNames records the directory entries of one node that the kernel may have cached.
@@ -130,7 +132,8 @@ func (c *entryCache) prepareLookup(parent, child *node) (isCacheable bool) {
 
 // cacheEntry returns how long the kernel may cache that name is child, whose attributes have attributeTimeout.
 // The caller has pinned the meta lock of the parent, and has counted the lookup, so that no FORGET erases the record.
-func (c *entryCache) cacheEntry(header *fuse.InHeader, name entryName, child *node, attributeTimeout time.Duration) time.Duration {
+// It calls getPending under the mutex.
+func (c *entryCache) cacheEntry(name entryName, child *node, attributeTimeout time.Duration, getPending func() *pendingEntry) time.Duration {
 	pin, isPinned := c.fs.tryPin(claimName(child, loftlock.PR))
 	if !isPinned {
 		return 0
@@ -160,9 +163,13 @@ func (c *entryCache) cacheEntry(header *fuse.InHeader, name entryName, child *no
 		}
 		names.entries = append(names.entries, added)
 	}
-	names.extendDeadline(maxTimeout)
-	c.addPendingEntry(header, child, &names.entryExpiry, maxTimeout)
+	getPending().addTimeout(&names.entryExpiry, maxTimeout)
 	return timeout
+}
+
+// cacheReply sets the entry timeout of out, which answers header with child alone.
+func (c *entryCache) cacheReply(header *fuse.InHeader, name entryName, child *node, out *fuse.EntryOut) {
+	out.SetEntryTimeout(c.cacheEntry(name, child, out.AttrTimeout(), func() *pendingEntry { return c.addPendingEntry(header, child) }))
 }
 
 func (c *entryCache) canInvalidate(target *node) bool {

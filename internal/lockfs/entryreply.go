@@ -29,14 +29,27 @@ type entryReply struct {
 // pendingEntry is an entry whose timeout may not have started.
 type pendingEntry struct {
 	request fusedev.Summary
-	// child is the directory if the entry is negative.
-	child   *node
-	expiry  *entryExpiry
-	timeout time.Duration
+	// child is the directory if the entry is negative, or if the reply is a listing of listedNames.
+	child       *node
+	listedNames []string
+	timeouts    []pendingTimeout
 	// timer starts watchReceiver, which the thread's next lookup usually makes unnecessary.
 	timer *time.Timer
 	// processed is closed under fileSystem.mutex.
 	processed chan struct{}
+}
+
+type pendingTimeout struct {
+	expiry  *entryExpiry
+	timeout time.Duration
+}
+
+// addTimeout lets the reply add an entry to expiry. It needs fileSystem.mutex.
+func (p *pendingEntry) addTimeout(expiry *entryExpiry, timeout time.Duration) {
+	expiry.extendDeadline(timeout)
+	if !p.isProcessed() { // The mount may be stopping.
+		p.timeouts, expiry.replies = append(p.timeouts, pendingTimeout{expiry, timeout}), append(expiry.replies, entryReply{p.request.ThreadID, p})
+	}
 }
 
 func (p *pendingEntry) isProcessed() bool {
@@ -48,23 +61,23 @@ func (p *pendingEntry) isProcessed() bool {
 	}
 }
 
-// addPendingEntry precedes the reply to header that lets the kernel cache child for timeout. It needs the mutex.
-func (c *entryCache) addPendingEntry(header *fuse.InHeader, child *node, expiry *entryExpiry, timeout time.Duration) {
+// addPendingEntry precedes the reply to header that lets the kernel cache child. It needs the mutex.
+func (c *entryCache) addPendingEntry(header *fuse.InHeader, child *node) *pendingEntry {
 	pending := &pendingEntry{
 		request: fusedev.Summary{Opcode: fusedev.Opcode(header.Opcode), NodeID: header.NodeId, ThreadID: header.Pid},
-		child:   child, expiry: expiry, timeout: timeout, processed: make(chan struct{}),
+		child:   child, processed: make(chan struct{}),
 	}
 	pending.timer = time.AfterFunc(mountlink.CacheTimeoutMargin, func() { c.watchReceiver(pending) })
-	expiry.replies = append(expiry.replies, entryReply{header.Pid, pending})
 	if c.pendingEntries == nil {
 		c.pendingEntries = map[uint32]*pendingEntry{}
 	}
 	if header.Pid != 0 { // Threads outside this PID namespace cannot be told apart.
 		c.pendingEntries[header.Pid] = pending
 	}
+	return pending
 }
 
-// observeRequest notes that from has sent another lookup, and so has processed the reply to its previous one.
+// observeRequest notes that from has sent another lookup or listing, and so has processed the reply to its previous one.
 func (c *entryCache) observeRequest(from caller) {
 	c.fs.mutex.Lock()
 	defer c.fs.mutex.Unlock()
@@ -83,9 +96,13 @@ func (c *entryCache) startTimeout(pending *pendingEntry) {
 	if c.pendingEntries[pending.request.ThreadID] == pending {
 		delete(c.pendingEntries, pending.request.ThreadID)
 	}
-	expiry := pending.expiry
-	expiry.replies = slices.DeleteFunc(expiry.replies, func(reply entryReply) bool { return reply.pending == pending })
-	expiry.extendDeadline(pending.timeout)
+	for _, next := range pending.timeouts {
+		next.expiry.replies = slices.DeleteFunc(next.expiry.replies, func(reply entryReply) bool { return reply.pending == pending })
+		next.expiry.extendDeadline(next.timeout)
+	}
+	if pending.listedNames != nil {
+		c.pendingListings = slices.DeleteFunc(c.pendingListings, func(other *pendingEntry) bool { return other == pending })
+	}
 }
 
 // watchReceiver calls startTimeout once the thread has processed its reply.
@@ -93,11 +110,11 @@ func (c *entryCache) watchReceiver(pending *pendingEntry) {
 	fs, threadID := c.fs, pending.request.ThreadID
 	_, startUserTicks, startSystemTicks := callerinfo.ReadTimes(threadID)
 	for busyTime := time.Now(); !pending.isProcessed() && fs.lifetime.Err() == nil; time.Sleep(receiverPollInterval) {
-		// The thread waits for the reply itself, or may wait for a page.
+		// The thread waits for the reply itself, or may wait for a page or, in a listing, for another thread's lookup.
 		isWaiting := fs.hasRequest(pending.request)
 		hasDataRequests := fs.countDataRequests(pending.child) > 0
 		fs.mutex.Lock()
-		hasPages := pending.child.cache.hasPages
+		hasPages, isListing := pending.child.cache.hasPages, pending.listedNames != nil
 		fs.mutex.Unlock()
 		state, userTicks, systemTicks := callerinfo.ReadTimes(threadID)
 		ticks := userTicks - startUserTicks
@@ -105,9 +122,9 @@ func (c *entryCache) watchReceiver(pending *pendingEntry) {
 			ticks += systemTicks - startSystemTicks
 		}
 		isBlocked := state == "D" || threadID == 0
-		if isWaiting || isBlocked && hasDataRequests || state == "R" && ticks < callEndTicks {
+		if isWaiting || isBlocked && (hasDataRequests || isListing && fs.hasLookups(pending.child.id)) || state == "R" && ticks < callEndTicks {
 			busyTime = time.Now()
-		} else if !isBlocked || !hasPages || time.Since(busyTime) > blockedCallTimeout {
+		} else if !isBlocked || !hasPages && !isListing || time.Since(busyTime) > blockedCallTimeout {
 			break
 		}
 	}

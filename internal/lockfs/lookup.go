@@ -57,13 +57,7 @@ func (fs *fileSystem) Lookup(
 		if l.restart.isFirstName(l.entryName) {
 			call.takePreparation() // The thread has locked the directory again.
 		}
-		fs.calls.prepareRestart(l.from)
-		required, isCreation := claimRestartedCreation(parent), l.isRestartedCreation()
-		if !isCreation {
-			required = fs.claimDirectory(parent, names.Read)
-		}
-		l.isShared = required.isShared()
-		pins, err := fs.pinLocks(l.from, required)
+		pins, isCreation, err := l.pinParent()
 		if err != nil {
 			return err
 		}
@@ -79,6 +73,29 @@ func (fs *fileSystem) Lookup(
 		}
 		return err
 	})
+}
+
+// pinParent pins the meta lock of the parent. It returns no pins rather than make the receiver of a listing wait.
+func (l *lookup) pinParent() (pins pinSet, isCreation bool, err error) {
+	fs, isListed := l.fs, l.fs.entries.isListed(l.entryName)
+	if !isListed {
+		fs.calls.prepareRestart(l.from)
+	}
+	required, isCreation := claimRestartedCreation(l.parent), l.isRestartedCreation()
+	if !isCreation {
+		required = fs.claimDirectory(l.parent, names.Read)
+	}
+	if isListed && !isCreation {
+		pins, isPinned := fs.tryPinLocks(required)
+		l.isShared = required.isShared() || !isPinned
+		if !isPinned {
+			err = fs.waitUntilActive(l.from)
+		}
+		return pins, false, err
+	}
+	l.isShared = required.isShared()
+	pins, err = fs.pinLocks(l.from, required)
+	return pins, isCreation, err
 }
 
 // isRestartedCreation reports whether a CREATE follows if the name is missing. After its first lookup, the restarted
@@ -139,7 +156,7 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 	}
 	fs.delayEntryReply(l.from, child, out)
 	if isCacheable {
-		out.SetEntryTimeout(fs.entries.cacheEntry(l.header, l.entryName, child, out.AttrTimeout()))
+		fs.entries.cacheReply(l.header, l.entryName, child, out)
 	}
 	return nil
 }

@@ -91,9 +91,7 @@ func (c *missingNameCache) cacheName(header *fuse.InHeader, name entryName, out 
 	if !c.hasRoom(directory) {
 		return false
 	}
-	record := c.addNames(directory, name.name)
-	record.extendDeadline(timeout)
-	fs.entries.addPendingEntry(header, directory, &record.entryExpiry, timeout)
+	fs.entries.addPendingEntry(header, directory).addTimeout(&c.addNames(directory, name.name).entryExpiry, timeout)
 	*out = fuse.EntryOut{}
 	out.SetEntryTimeout(timeout)
 	return true

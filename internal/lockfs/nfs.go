@@ -97,6 +97,17 @@ func (fs *fileSystem) revalidateSource(required claim, sequence uint64) error {
 	return nil
 }
 
+// acceptNewAttributes spares revalidateSource the fetch for the locks that have arrived for file. The caller has created it, and
+// still has the pin of its directory, so no other node has changed it.
+func (fs *fileSystem) acceptNewAttributes(file *node) {
+	for _, required := range claimAttributes(file) {
+		if pin, isPinned := fs.getLock(required.lockKey).PinCached(loftlock.EX); isPinned {
+			file.source.sequences[required.slot].Store(pin.Sequence())
+			pin.Unpin()
+		}
+	}
+}
+
 // readSizeForWrite is readSize under pin, which has the write lock of target in EX. After a write, an NFS client would fetch
 // all attributes again, although it has the size. That suffices if the mount's own record of the last change agrees.
 func (fs *fileSystem) readSizeForWrite(target *node, pin lockcache.Pin) (uint64, error) {

@@ -160,6 +160,12 @@ func (fs *fileSystem) referenceChild(parent *node, name string, stat *unix.Statx
 	return fs.adoptDescriptor(entryName{parent, name}, descriptor, stat, replacesName), nil
 }
 
+// isNameOf reports whether name still leads to child. The lock of the directory does not exclude a local change through its alias.
+func (fs *fileSystem) isNameOf(name entryName, child *node) bool {
+	var stat unix.Statx_t
+	return readStatWithFlags(name.parent.descriptor, name.name, fs.source.getStatFlags(), &stat) == nil && stat.Ino == child.inode
+}
+
 // findOpenChild is findChild for the file that openDescriptor has opened under name.
 func (fs *fileSystem) findOpenChild(name entryName, openDescriptor int) (*node, error) {
 	descriptor, err := unix.Open(getDescriptorPath(openDescriptor), pathFlags&^unix.O_NOFOLLOW, 0)

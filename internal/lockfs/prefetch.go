@@ -1,6 +1,9 @@
 package lockfs
 
 import (
+	"context"
+	"errors"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
@@ -24,18 +27,19 @@ func (fs *fileSystem) prefetchNextFrames(parent *node, name string) {
 		names = append(names, name)
 		name, _ = getNextFrameName(name)
 	}
-	fs.prefetchFiles(parent, names, true, credentials{})
+	fs.prefetchFiles(parent, names, true, nil)
 }
 
 // prefetchFiles sends try-locks for the lookups of names in parent, and if willOpen also for reading the files. It stops at
-// a missing name, or if the lock of parent is not cached. The caller has a reference to parent, and acts as user.
-func (fs *fileSystem) prefetchFiles(parent *node, names []string, willOpen bool, user credentials) (isComplete bool) {
+// a missing name, or if the lock of parent is not cached. The caller has a reference to parent. user is set in a scan, whose thread acts as that user.
+func (fs *fileSystem) prefetchFiles(parent *node, names []string, willOpen bool, user *credentials) (isComplete bool) {
 	pins, isPinned := fs.tryPinLocks(claimMeta(parent, loftlock.CR))
 	if !isPinned {
 		return false
 	}
 	defer pins.unpinAll()
 	var claims []claim
+	var children []*node
 	isComplete = true
 	for _, name := range names {
 		if fs.source.isHiddenName(name) {
@@ -46,21 +50,63 @@ func (fs *fileSystem) prefetchFiles(parent *node, names []string, willOpen bool,
 			break
 		}
 		defer fs.dropReference(child)
-		fs.mutex.Lock()
-		child.isPrefetched = child.lookupCount == 0
-		if child.isPrefetched && !isEntryContended(parent, child) {
-			claims = append(claims, claimName(child, loftlock.PR))
+		if child.isDirectory() && user != nil && fs.scans.isRemoteSite.Load() {
+			fs.moves.startWatch(child, *user) // Its first lookup would wait for that.
 		}
-		fs.mutex.Unlock()
-		if child.isDirectory() && fs.scans.isRemoteSite.Load() && (user.Uid != 0 || !fs.source.isNFS) {
-			fs.moves.startWatch(child, user) // Its first lookup would wait for that.
-		}
-		if claims = append(claims, claimAttributes(child)...); willOpen && child.isRegular() {
+		if claims = fs.appendLookupClaims(claims, parent, child); willOpen && child.isRegular() {
 			claims = append(claims, claimOpen(child, false))
 		}
+		children = append(children, child)
 	}
 	fs.requestLocks(claims, (*lockcache.Entry).Prefetch)
+	if user != nil && fs.source.isNFS {
+		for _, child := range children {
+			fs.startWithReference(child, func() { fs.prefetchAttributes(child, *user) })
+		}
+	}
 	return isComplete
+}
+
+// appendLookupClaims appends the locks that a lookup of child would request, and keeps child cached until that lookup.
+func (fs *fileSystem) appendLookupClaims(claims []claim, parent, child *node) []claim {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if child.isPrefetched = child.lookupCount == 0; !isEntryContended(parent, child) {
+		claims = append(claims, claimName(child, loftlock.PR))
+	}
+	return append(claims, claimAttributes(child)...)
+}
+
+// prefetchAttributes fetches from an NFS server what the lookup and the permission check of file need, once its locks have arrived.
+func (fs *fileSystem) prefetchAttributes(file *node, user credentials) {
+	if file.isDirectory() || file.getTrust() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(fs.lifetime, scanTimeout)
+	defer cancel()
+	select {
+	case fs.scans.fetchSemaphore <- struct{}{}:
+		defer func() { <-fs.scans.fetchSemaphore }()
+	case <-ctx.Done():
+		return
+	}
+	claims := claimAttributes(file)
+	for _, required := range claims {
+		fs.getLock(required.lockKey).WaitForRequest(ctx)
+	}
+	fs.gate.runTask(func() {
+		_ = user.run(func() error { // The program's own requests report any failure.
+			pins, isPinned := fs.tryPinLocks(claims...)
+			defer pins.unpinAll()
+			if !isPinned || !file.isRegular() {
+				return nil
+			}
+			return fs.withAbsentAttributes(file, accessACLName, func() (isAbsent bool, err error) {
+				_, err = fs.source.readExtendedAttribute(file, accessACLName, nil)
+				return errors.Is(err, unix.ENODATA), err
+			})
+		})
+	})
 }
 
 // getNextFrameName increments the last run of two or more digits in name.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/scanorder"
 )
 
 // The kernel splits a system call into lookups and a final request, and decides part of the result in between. Another
@@ -65,6 +66,7 @@ type systemCall struct {
 	// unpinRetained ends the pins that last until the final request.
 	unpinRetained []func()
 	isUsed        atomic.Bool
+	detector      scanorder.Detector
 }
 
 // callTable has the systemCall of each thread.
@@ -113,6 +115,9 @@ func (t *callTable) listReceivers(isSelected func(lookupResult) bool) (replies [
 func (c *systemCall) recordLookup(result lookupResult) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if result.child != nil && !result.child.isDirectory() {
+		c.detector.ObserveLookup(result.parent.id)
+	}
 	if c.lookups[0].entryName != result.entryName {
 		c.lookups[1] = c.lookups[0]
 	}

@@ -27,6 +27,8 @@ const (
 	maxUnlistedScanBytes = 64 << 10
 	// maxWholeDirectoryCount bounds the entries of a directory that a remote site prefetches as a whole.
 	maxWholeDirectoryCount = 1024
+	// maxFetchCount bounds the concurrent requests of prefetchAttributes.
+	maxFetchCount = 8
 	// scanBatchSize is the number of files for which the directory's lock stays pinned.
 	scanBatchSize = 32
 	// scanCacheDivisor keeps the prefetched files from evicting each other.
@@ -37,6 +39,8 @@ const (
 type scanPrefetcher struct {
 	fs           *fileSystem
 	isRemoteSite atomic.Bool
+	// fetchSemaphore has an element for each running prefetchAttributes.
+	fetchSemaphore chan struct{}
 	// mutex guards the fields below and the records. It is not held together with fileSystem.mutex.
 	mutex       sync.Mutex
 	byDirectory map[*node]*directoryScan
@@ -121,7 +125,7 @@ func (p *scanPrefetcher) runScan(directory *node, scan *directoryScan, names []s
 		fs.mutex.Lock()
 		opensFiles := isWhole || previous.wasOpened
 		fs.mutex.Unlock()
-		for len(names) > 0 && fs.prefetchFiles(directory, names[:min(len(names), scanBatchSize)], opensFiles, user) {
+		for len(names) > 0 && fs.prefetchFiles(directory, names[:min(len(names), scanBatchSize)], opensFiles, &user) {
 			names = names[min(len(names), scanBatchSize):]
 		}
 		return nil

@@ -377,8 +377,8 @@ func newProtocolServer(handler fuse.RawFileSystem, stackDepth int) *fuse.Protoco
 	// Without ExplicitDataCacheControl the kernel checks the attributes before each cached read, and so the lease.
 	return fuse.NewProtocolServer(handler, &fuse.MountOptions{
 		MaxWrite: fusedev.MaxRequestBytes, MaxBackground: maxBackgroundRequests,
-		EnableAcl: true, EnableLocks: true, EnableSymlinkCaching: true, DisableReadDirPlus: true,
-		ExtraCapabilities:    fuse.CAP_DONT_MASK | fuse.CAP_DIRECT_IO_ALLOW_MMAP | syncfsCapability,
+		EnableAcl: true, EnableLocks: true, EnableSymlinkCaching: true,
+		ExtraCapabilities:    fuse.CAP_DONT_MASK | fuse.CAP_READDIRPLUS_AUTO | fuse.CAP_DIRECT_IO_ALLOW_MMAP | syncfsCapability,
 		DisabledCapabilities: disabled, MaxStackDepth: stackDepth,
 		Logger:       log.New(io.Discard, "", 0), // It reports each optional request that it lacks.
 		PanicHandler: func(cause any) fuse.Status { panic(cause) },
@@ -478,7 +478,7 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 		retainedInodes:     map[int]loftlock.Resource{},
 	}
 	fs.entries.fs, fs.hidden.fs, fs.moves.fs, fs.moves.mountpoint = fs, fs, fs, options.Mountpoint
-	fs.scans = scanPrefetcher{fs: fs, byDirectory: map[*node]*directoryScan{}}
+	fs.scans = scanPrefetcher{fs: fs, fetchSemaphore: make(chan struct{}, maxFetchCount), byDirectory: map[*node]*directoryScan{}}
 	fs.missing = missingNameCache{fs: fs, byDirectory: map[*node]*missingNames{}}
 	fs.handover.settings = mountSettings{handoverVersion, options.Source, fs.lockspace, socketPath, options.AllowOther, options.Passthrough}
 	fs.advisory.interrupted = interruptedCalls{byKey: map[callKey]*interruptedCall{}, reservations: map[*reservation]*node{}}

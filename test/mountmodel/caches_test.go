@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -18,6 +20,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/scanorder"
 )
 
 // A random program conflicts so often that the mounts cache little. These tests fill one cache of node 1, and then outdate it.
@@ -28,22 +31,33 @@ type cacheProbe struct {
 	// open returns a function that reports whether the directory shows the effect of change.
 	open   func(t *testing.T, directory string) (isChanged func() (bool, error))
 	change func(directory string) error
-	// needsStableFile says that "old" must have been unchanged for stableFileAge.
-	needsStableFile bool
+	kind   directoryKind
 }
+
+type directoryKind uint8
+
+const (
+	plainDirectory directoryKind = iota
+	// In a stableDirectory, "old" has been unchanged for stableFileAge.
+	stableDirectory
+	// A scannedDirectory lists another file before "old", and has the files of "scanned".
+	scannedDirectory
+)
 
 // stableFileAge is the age from which a mount gives a file long timeouts.
 const stableFileAge = 10 * time.Second
 
 var cacheProbes = []cacheProbe{
-	{"missing-name", openNameProbe, createNewFile, false},
-	{"attributes", openAttributeProbe, extendOldFile, false},
-	{"entry", openEntryProbe, renameOldFile, false},
-	{"directory-time", openDirectoryTimeProbe, func(directory string) error { return os.WriteFile(directory+"/new", nil, 0o644) }, false},
-	{"created-attributes", withCreatedFile(openAttributeProbe), extendOldFile, false},
-	{"created-entry", withCreatedFile(openEntryProbe), renameOldFile, false},
-	{"stable-attributes", openAttributeProbe, extendOldFile, true},
-	{"stable-entry", openEntryProbe, renameOldFile, true},
+	{"missing-name", openNameProbe, createNewFile, plainDirectory},
+	{"attributes", openAttributeProbe, extendOldFile, plainDirectory},
+	{"entry", openEntryProbe, renameOldFile, plainDirectory},
+	{"directory-time", openDirectoryTimeProbe, func(directory string) error { return os.WriteFile(directory+"/new", nil, 0o644) }, plainDirectory},
+	{"created-attributes", withCreatedFile(openAttributeProbe), extendOldFile, plainDirectory},
+	{"created-entry", withCreatedFile(openEntryProbe), renameOldFile, plainDirectory},
+	{"stable-attributes", openAttributeProbe, extendOldFile, stableDirectory},
+	{"stable-entry", openEntryProbe, renameOldFile, stableDirectory},
+	{"listed-attributes", withScan(openSizeProbe), extendOldFile, scannedDirectory},
+	{"listed-entry", withScan(openEntryProbe), renameOldFile, scannedDirectory},
 }
 
 func extendOldFile(directory string) error { return unix.Truncate(directory+"/old", 1) }
@@ -56,6 +70,58 @@ func withCreatedFile(open func(*testing.T, string) func() (bool, error)) func(*t
 	return func(t *testing.T, directory string) func() (bool, error) {
 		requireNoError(t, errors.Join(unix.Unlink(directory+"/old"), os.WriteFile(directory+"/old", nil, 0o644)))
 		return open(t, directory)
+	}
+}
+
+// withScan makes the first call of the probe list directory on a thread that has just scanned another one.
+func withScan(open func(*testing.T, string) func() (bool, error)) func(*testing.T, string) func() (bool, error) {
+	return func(t *testing.T, directory string) func() (bool, error) {
+		isChanged := open(t, directory)
+		var hasListed atomic.Bool
+		requests, results := make(chan struct{}), make(chan error)
+		go func() {
+			runtime.LockOSThread()
+			entries, err := os.ReadDir(directory + "/scanned")
+			for _, entry := range entries {
+				err = errors.Join(err, unix.Stat(directory+"/scanned/"+entry.Name(), new(unix.Stat_t)))
+			}
+			results <- err
+			for range requests {
+				_, err := os.ReadDir(directory)
+				results <- err
+			}
+		}()
+		requireNoError(t, <-results)
+		t.Cleanup(func() { close(requests) })
+		return func() (bool, error) {
+			if !hasListed.Swap(true) {
+				requests <- struct{}{}
+				if err := <-results; err != nil {
+					return false, err
+				}
+			}
+			return isChanged()
+		}
+	}
+}
+
+func addScannedFiles(t *testing.T, directory string) {
+	t.Helper()
+	requireNoError(t, os.Mkdir(directory+"/scanned", 0o755))
+	for index := range scanorder.SampleCount {
+		requireNoError(t, os.WriteFile(fmt.Sprint(directory, "/scanned/", index), nil, 0o644))
+	}
+	for {
+		listing, err := os.Open(directory)
+		requireNoError(t, err)
+		names, err := listing.Readdirnames(0)
+		requireNoError(t, errors.Join(err, listing.Close()))
+		if slices.DeleteFunc(names, func(name string) bool { return name == "scanned" })[0] != "old" {
+			return
+		}
+		// The order is that of the creations, its reverse or that of a hash.
+		requireNoError(t, errors.Join(os.Rename(directory+"/old", directory+"/"+rand.Text()), os.WriteFile(directory+"/old", nil, 0o644),
+			os.WriteFile(directory+"/"+rand.Text(), nil, 0o644)))
 	}
 }
 
@@ -96,6 +162,15 @@ func openEntryProbe(t *testing.T, directory string) func() (bool, error) {
 	}
 }
 
+func openSizeProbe(t *testing.T, directory string) func() (bool, error) {
+	descriptor := openDescriptor(t, directory)
+	return func() (bool, error) {
+		var stat unix.Stat_t
+		err := unix.Fstatat(descriptor, "old", &stat, 0)
+		return stat.Size > 0, err
+	}
+}
+
 func openDirectoryTimeProbe(t *testing.T, directory string) func() (bool, error) {
 	descriptor := openDescriptor(t, directory)
 	return func() (bool, error) {
@@ -133,7 +208,7 @@ func newDirectoryPool(t *testing.T, countPerProbe int) (pool directoryPool) {
 	parent := t.TempDir()
 	pool.directories = make(chan string, countPerProbe*len(cacheProbes))
 	for _, probe := range cacheProbes {
-		for index := 0; probe.needsStableFile && index < countPerProbe; index++ {
+		for index := 0; probe.kind == stableDirectory && index < countPerProbe; index++ {
 			pool.directories <- populateProbedDirectory(t, parent)
 		}
 	}
@@ -152,11 +227,14 @@ type cachingMounts struct {
 func (s *cachingMounts) createProbedDirectory(t *testing.T, probe cacheProbe) (paths [nodeCount]string) {
 	t.Helper()
 	var directory string
-	if probe.needsStableFile {
+	if probe.kind == stableDirectory {
 		directory = <-s.directories
 		requireNoError(t, os.Rename(directory, filepath.Join(s.sources[0], filepath.Base(directory))))
 	} else {
 		directory = populateProbedDirectory(t, s.sources[0])
+	}
+	if probe.kind == scannedDirectory {
+		addScannedFiles(t, directory)
 	}
 	for node := range paths {
 		paths[node] = filepath.Join(s.mountpoints[node], filepath.Base(directory))
@@ -205,7 +283,7 @@ func startCachingMounts(t *testing.T, options localcluster.Options, pool directo
 func TestCacheAfterChange(t *testing.T) {
 	mounts := startCachingMounts(t, localcluster.Options{}, newDirectoryPool(t, 4))
 	t.Run("long-timeout", func(t *testing.T) {
-		path := mounts.createProbedDirectory(t, cacheProbe{needsStableFile: true})[0] + "/old"
+		path := mounts.createProbedDirectory(t, cacheProbe{kind: stableDirectory})[0] + "/old"
 		descriptor := openDescriptor(t, filepath.Dir(path))
 		countLookups := func() string { return regexp.MustCompile(`LOOKUP \d+`).FindString(mounts.readRequestCounts(t)) }
 		clustertest.WaitUntil(t, "an entry has outlasted the ordinary timeout", func() bool {

@@ -26,15 +26,16 @@ var showCostsFlag = flag.Bool("show-costs", false, "with -v, print the costs of 
 type costs map[string]int
 
 const (
-	sourceCalls    = "source calls"
-	lockOperations = "lock operations"
-	costFileBytes  = 4096
+	sourceCalls      = "source calls"
+	lockOperations   = "lock operations"
+	costFileBytes    = 4096
+	scannedFileCount = 10
 )
 
 // asynchronousRequests can arrive after their call has returned.
 var asynchronousRequests = []string{"RELEASE", "RELEASEDIR", "FORGET", "BATCH_FORGET", "INTERRUPT"}
 
-// callCost is one access to a new directory, which has root's file "file".
+// callCost is one access to a new directory, which has root's file "file", and two subdirectories with scannedFileCount files.
 type callCost struct {
 	name string
 	// prepare may be nil.
@@ -64,6 +65,17 @@ func listDirectory(directory string) error {
 	})
 }
 
+// scanDirectories lists each subdirectory and examines its files, as du does.
+func scanDirectories(directory string) error {
+	return repeatCall(2*scannedFileCount, func(index int) (err error) {
+		path := getFilePath(directory, index, scannedFileCount)
+		if index%scannedFileCount == 0 {
+			err = listDirectory(filepath.Dir(path))
+		}
+		return errors.Join(err, statFile(path))
+	})
+}
+
 // useNewFile repeats call ten times on the file of createSample.
 func useNewFile(call func(descriptor int) error) func(string) error {
 	return func(directory string) error {
@@ -88,9 +100,14 @@ var (
 		{"RepeatedFailedStat", statMissing, statMissing, costs{}},
 		{"FirstRead", useDirectory, readSample, costs{"FLUSH": 1, "GETXATTR": 1, "LOOKUP": 1, "OPEN": 1, "READ": 1, lockOperations: 4, sourceCalls: 10}},
 		{"RepeatedRead", repeatTwice(readSample), readSample, costs{"FLUSH": 1, "GETXATTR": 1, "OPEN": 1, sourceCalls: 4}},
-		{"Listing", useDirectory, listDirectory, costs{"OPENDIR": 1, "READDIR": 2, sourceCalls: 4}},
-		{"Creation", useDirectory, createSample, costs{"CREATE": 1, "FLUSH": 1, "GETATTR": 1, "LOOKUP": 1, lockOperations: 6, sourceCalls: 13}},
-		{"Unlink", createSample, func(directory string) error { return unix.Unlink(directory + "/new") }, costs{"GETATTR": 2, "GETXATTR": 1, "LOOKUP": 1, "UNLINK": 1, lockOperations: 4, sourceCalls: 16}},
+		{"Listing", useDirectory, listDirectory, costs{"OPENDIR": 1, "READDIR": 1, "READDIRPLUS": 1, sourceCalls: 4}},
+		{"Creation", useDirectory, createSample, costs{"CREATE": 1, "FLUSH": 1, "LOOKUP": 1, lockOperations: 6, sourceCalls: 12}},
+		{"StatAfterCreation", createSample, func(directory string) error { return statFile(directory + "/new") }, costs{"GETATTR": 1, "GETXATTR": 1, sourceCalls: 2}},
+		{"FirstWrites", useDirectory, writeTenBlocks, costs{"CREATE": 1, "FLUSH": 1, "LOOKUP": 1, "WRITE": 10, lockOperations: 6, sourceCalls: 52}},
+		{"Mkdir", createSample, func(directory string) error { return unix.Mkdir(directory+"/child", 0o755) }, costs{"GETATTR": 1, "GETXATTR": 1, "LOOKUP": 1, "MKDIR": 1, sourceCalls: 11}},
+		{"Rename", createSample, func(directory string) error { return unix.Rename(directory+"/new", directory+"/renamed") }, costs{"GETATTR": 1, "GETXATTR": 1, "LOOKUP": 1, "RENAME": 1, sourceCalls: 11}},
+		{"Scan", openDirectory, scanDirectories, costs{"GETATTR": 8, "GETXATTR": 10, "LOOKUP": 17, "OPENDIR": 2, "READDIR": 2, "READDIRPLUS": 2, lockOperations: 76, sourceCalls: 150}},
+		{"Unlink", createSample, func(directory string) error { return unix.Unlink(directory + "/new") }, costs{"GETATTR": 1, "GETXATTR": 1, "UNLINK": 1, lockOperations: 4, sourceCalls: 12}},
 		{"TenWrites", repeatTwice(writeTenBlocks), writeTenBlocks, costs{"FLUSH": 1, "OPEN": 1, "WRITE": 10, sourceCalls: 44}},
 		{"TenFlockPairs", repeatTwice(useNewFile(toggleFlock)), useNewFile(toggleFlock), costs{"FLUSH": 1, "OPEN": 1, "SETLKW": 20, lockOperations: 20, sourceCalls: 4}},
 		{"TenRecordLockPairs", repeatTwice(useNewFile(toggleRecordLock)), useNewFile(toggleRecordLock), costs{"FLUSH": 1, "OPEN": 1, "SETLK": 10, "SETLKW": 10, lockOperations: 20, sourceCalls: 4}},
@@ -139,6 +156,7 @@ func TestCallCosts(t *testing.T) {
 			clustertest.WaitUntil(t, "a call has stayed within its limits", func() bool {
 				name := rand.Text()
 				requireNoError(t, errors.Join(writeFile(filepath.Join(storage, name, "file"), make([]byte, costFileBytes)),
+					populateFiles(2*scannedFileCount, scannedFileCount, 0)(filepath.Join(storage, name)),
 					os.Chmod(filepath.Join(storage, name), 0o777)))
 				directory := filepath.Join(mounts.mountpoints[0], name)
 				requireNoError(t, runAsUser(func() error { return expected.prepare(directory) }))
