@@ -14,9 +14,9 @@ package lockcache
 
 import (
 	"cmp"
-	"container/list"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -81,8 +81,8 @@ type Cache struct {
 	mutex sync.RWMutex
 	// index holds the entries of Cache.Pin.
 	index map[loftlock.Resource]*Entry
-	// active holds each *Entry that has a lock or a request, in the order of eviction.
-	active list.List
+	// active holds each entry that has a lock or a request, in the order of eviction.
+	active entryRing
 	// unconfirmedCount counts the releases since Close that the daemon has not confirmed.
 	unconfirmedCount int
 	// drained is closed once the cache is closed and has no lock, request or release left.
@@ -112,7 +112,11 @@ func (c *Cache) Pin(ctx context.Context, target loftlock.Resource, mode loftlock
 // lock, which conflicts with those of other entries for the same resource. options
 // follow [Config.Options]. An entry that holds no lock needs no cleanup.
 func (c *Cache) NewEntry(target loftlock.Resource, data any, options ...loftlock.Option) *Entry {
-	return &Entry{cache: c, resource: target, data: data, options: options}
+	entry := &Entry{cache: c, resource: target, data: data}
+	if len(options) > 0 {
+		entry.options = new(slices.Concat(c.config.Options, options))
+	}
+	return entry
 }
 
 // Len returns the number of locks that are held and not being revoked.
@@ -136,21 +140,17 @@ func (c *Cache) Close(ctx context.Context) error {
 }
 
 // markClosed refuses further activations and returns the active entries.
-func (c *Cache) markClosed() (entries []*Entry) {
+func (c *Cache) markClosed() []*Entry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isClosed.Store(true)
 	c.signalIfDrained()
-	for element := c.active.Front(); element != nil; element = element.Next() {
-		entry, _ := element.Value.(*Entry)
-		entries = append(entries, entry)
-	}
-	return entries
+	return slices.Collect(c.active.all())
 }
 
 // signalIfDrained needs the mutex.
 func (c *Cache) signalIfDrained() {
-	if c.isClosed.Load() && c.active.Len() == 0 && c.unconfirmedCount == 0 {
+	if c.isClosed.Load() && c.active.first == nil && c.unconfirmedCount == 0 {
 		c.drainedOnce.Do(func() { close(c.drained) })
 	}
 }
@@ -178,9 +178,7 @@ func (c *Cache) activateEntry(entry *Entry) bool {
 	if c.isClosed.Load() {
 		return false
 	}
-	if entry.element == nil {
-		entry.element = c.active.PushBack(entry)
-	}
+	c.active.addLast(entry)
 	return true
 }
 
@@ -188,10 +186,7 @@ func (c *Cache) activateEntry(entry *Entry) bool {
 func (c *Cache) deactivateEntry(entry *Entry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entry.element != nil {
-		c.active.Remove(entry.element)
-		entry.element = nil
-	}
+	c.active.remove(entry)
 	if entry.isIndexed && !entry.isRemoved {
 		delete(c.index, entry.resource)
 		entry.isRemoved = true
@@ -234,11 +229,5 @@ func (c *Cache) evictIdleLocks() {
 func (c *Cache) rotateActiveList() *Entry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	element := c.active.Front()
-	if element == nil {
-		return nil
-	}
-	c.active.MoveToBack(element)
-	entry, _ := element.Value.(*Entry)
-	return entry
+	return c.active.rotate()
 }

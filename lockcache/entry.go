@@ -1,7 +1,6 @@
 package lockcache
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"slices"
@@ -29,7 +28,10 @@ type Entry struct {
 	cache    *Cache
 	resource loftlock.Resource
 	data     any
-	options  []loftlock.Option
+	// options replaces Config.Options unless it is nil.
+	options *[]loftlock.Option
+	// links are in Cache.active, and guarded by its mutex.
+	links ringLinks
 
 	// A pin or unpin changes pinCounts and then reads fastModes. The holder of the
 	// mutex changes fastModes and then reads pinCounts. So either the holder sees
@@ -47,10 +49,9 @@ type Entry struct {
 	mutex        sync.Mutex
 	lock         *loftlock.Lock // nil before stateHeld; constant while there is a pin
 	request      loftlock.Request
-	requestMode  loftlock.Mode // what request adds to the lock
 	waiters      []*waiter
 	requestEnded chan struct{} // nil until WaitForRequest needs it
-	element      *list.Element // in Cache.active
+	requestMode  loftlock.Mode // what request adds to the lock
 	state        entryState
 	reason       Reason // of the revocation in progress
 	isConverting bool
@@ -159,12 +160,19 @@ func (e *Entry) selectMode() loftlock.Mode {
 	return mode
 }
 
+func (e *Entry) getOptions() []loftlock.Option {
+	if e.options != nil {
+		return *e.options
+	}
+	return e.cache.config.Options
+}
+
 func (e *Entry) sendRequest(mode loftlock.Mode, option loftlock.Option) {
 	if !e.cache.activateEntry(e) {
 		e.failWaiters(ErrClosed)
 		return
 	}
-	options := slices.Concat(e.cache.config.Options, e.options, []loftlock.Option{
+	options := slices.Concat(e.getOptions(), []loftlock.Option{
 		option,
 		// Inline notifications follow finishRequest, so each grant serves its waiters before its revocation.
 		loftlock.InlineNotifications(),
@@ -214,7 +222,7 @@ func (e *Entry) finishRequest(result loftlock.Result, isPrefetch bool) {
 }
 
 func (e *Entry) sendConversion(mode loftlock.Mode) {
-	request, err := e.lock.ConvertAsync(mode, e.finishConversion, slices.Concat(e.cache.config.Options, e.options)...)
+	request, err := e.lock.ConvertAsync(mode, e.finishConversion, e.getOptions()...)
 	if err != nil {
 		e.failWaiters(err)
 		return

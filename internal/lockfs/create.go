@@ -108,7 +108,7 @@ func (c *creation) reportFile(out *fuse.EntryOut) error {
 	if c.parentGrant == 0 || c.in.NodeId != c.parent.id {
 		return fs.reportEntry(c.in.Pid, c.entryName, child, false, out)
 	}
-	isCacheable := fs.entries.prepareLookup(c.parent, child)
+	isCacheable := fs.entries.prepareLookup(c.from, c.parent, child)
 	pins, isPinned := fs.tryPinLocks(claimMeta(c.parent, loftlock.EX), claimMeta(child, loftlock.PR), claimData(child, loftlock.EX))
 	defer pins.unpinAll()
 	if !isPinned || pins[0].Sequence() != c.parentGrant || !fs.isNameOf(c.entryName, child) {

@@ -107,9 +107,9 @@ func isEntryContended(parent, child *node) bool {
 }
 
 // prepareLookup requests the locks under which the kernel may cache the entry and the attributes of child, unless the
-// entry is contended. The caller has pinned the meta lock of parent, so the wait is out of lock order and must be
+// entry is contended, and the open lock if from opens it. The caller has pinned the meta lock of parent, so the wait is out of lock order and must be
 // short.
-func (c *entryCache) prepareLookup(parent, child *node) (isCacheable bool) {
+func (c *entryCache) prepareLookup(from caller, parent, child *node) (isCacheable bool) {
 	fs := c.fs
 	fs.mutex.Lock()
 	isContended := isEntryContended(parent, child)
@@ -118,7 +118,11 @@ func (c *entryCache) prepareLookup(parent, child *node) (isCacheable bool) {
 		return !isContended
 	}
 	claims := append(claimAttributes(child), claimName(child, loftlock.PR))
-	fs.requestLocks(claims, (*lockcache.Entry).Request)
+	requested := claims
+	if child.isRegular() && !child.holdsLock(metaSlot) && readCallType(from.threadID) == callOpen {
+		requested = append(requested, claimOpen(child, false))
+	}
+	fs.requestLocks(requested, (*lockcache.Entry).Request)
 	ctx, cancel := context.WithTimeout(fs.lifetime, lookupLockTimeout)
 	defer cancel()
 	for _, required := range claims {

@@ -142,7 +142,7 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 	isWatched := fs.moves.watchDirectory(child, l.header.Caller)
 	// A request for the name lock would end the wait of the node whose rename this mount is following.
 	isCacheable := !l.isShared && l.header.NodeId == l.parent.id && !fs.moves.isOwnThread(l.from.threadID) &&
-		fs.entries.prepareLookup(l.parent, child)
+		fs.entries.prepareLookup(l.from, l.parent, child)
 	if err := l.from.waitForChannel(fs.lifetime, isWatched); err != nil {
 		return err
 	}

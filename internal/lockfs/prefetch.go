@@ -50,7 +50,7 @@ func (fs *fileSystem) prefetchFiles(parent *node, names []string, willOpen bool,
 			break
 		}
 		defer fs.dropReference(child)
-		if child.isDirectory() && user != nil && fs.scans.isRemoteSite.Load() {
+		if child.isDirectory() && user != nil {
 			fs.moves.startWatch(child, *user) // Its first lookup would wait for that.
 		}
 		if claims = fs.appendLookupClaims(claims, parent, child); willOpen && child.isRegular() {

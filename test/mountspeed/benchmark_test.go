@@ -22,6 +22,7 @@ import (
 
 var (
 	targetsFlag   = flag.String("targets", "bare,bindfs,mount", "the file systems to compare, separated by commas")
+	fileAgeFlag   = flag.Duration("file-age", 0, "the time from the creation of a row's files to their first use")
 	warmDelayFlag = flag.Duration("warm-delay", 1200*time.Millisecond, "the idle time before the timed run of a warm row")
 )
 
@@ -119,6 +120,9 @@ func (c *comparison) prepareRun(b *testing.B, row workload, target string, isWar
 	requireNoError(b, errors.Join(os.Mkdir(directory, 0o755), os.Chmod(directory, 0o777)))
 	if row.populate != nil {
 		requireNoError(b, row.populate(directory))
+		if target == "mount" { // No other target depends on it.
+			time.Sleep(*fileAgeFlag)
+		}
 	}
 	for _, root := range c.rootsByTarget[target] {
 		paths = append(paths, filepath.Join(root, name))
