@@ -59,8 +59,12 @@ func (fs *fileSystem) prefetchFiles(parent *node, names []string, willOpen bool,
 		children = append(children, child)
 	}
 	fs.requestLocks(claims, (*lockcache.Entry).Prefetch)
-	if user != nil && fs.source.isNFS {
-		for _, child := range children {
+	for _, child := range children {
+		switch {
+		case user == nil:
+		case child.isDirectory() && fs.scans.isRemoteSite.Load():
+			go fs.gate.runTask(func() { fs.prefetchAccessLocks(child) })
+		case !child.isDirectory() && fs.source.isNFS:
 			fs.startWithReference(child, func() { fs.prefetchAttributes(child, *user) })
 		}
 	}
@@ -77,9 +81,22 @@ func (fs *fileSystem) appendLookupClaims(claims []claim, parent, child *node) []
 	return append(claims, claimAttributes(child)...)
 }
 
+// prefetchAccessLocks caches the access locks with which a program lists directory and reads its files.
+func (fs *fileSystem) prefetchAccessLocks(directory *node) {
+	call := accessCall{enforcer: &enforcer{fileSystem: fs}}
+	fs.mutex.Lock()
+	call.addFile(entryName{directory, "."})
+	fs.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(fs.lifetime, scanTimeout)
+	defer cancel()
+	if hold, err := fs.accessLocks.TryHold(ctx, call.access); err == nil {
+		hold.Release()
+	}
+}
+
 // prefetchAttributes fetches from an NFS server what the lookup and the permission check of file need, once its locks have arrived.
 func (fs *fileSystem) prefetchAttributes(file *node, user credentials) {
-	if file.isDirectory() || file.getTrust() != nil {
+	if file.getTrust() != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(fs.lifetime, scanTimeout)
