@@ -90,7 +90,7 @@ func (fs *fileSystem) getRemainingCacheTime() time.Duration {
 // change. A directory's stays short, and so ends every path walk soon after the mount has failed. With passthrough, a store to a
 // mapping changes the attributes without a lock.
 func (fs *fileSystem) getAttributeTimeout(target *node, attributes *fuse.Attr) time.Duration {
-	if target.isDirectory() || fs.usesPassthrough() ||
+	if target.isDirectory() || target.isFIFO() || fs.usesPassthrough() ||
 		fs.advisory.record.changes.CacheOffset == 0 || time.Since(attributes.ChangeTime()) < stableFileAge {
 		return fs.getCacheTimeout(mountlink.MaxCacheTimeout)
 	}

@@ -75,15 +75,18 @@ func (fs *fileSystem) reportListedFiles(header *fuse.InHeader, directory *node, 
 	}
 	files = slices.DeleteFunc(files, func(file listedFile) bool { return file.child == nil })
 	pending := fs.entries.addPendingListing(header, directory, files)
-	if fs.hasLookups(directory.id) {
-		return 0
-	}
-	for _, file := range files {
-		if fs.reportListedFile(pending, entryName{directory, file.name}, file) {
-			reportedCount++
+	reportedNames := make([]string, 0, len(files))
+	if !fs.hasLookups(directory.id) {
+		for _, file := range files {
+			if fs.reportListedFile(pending, entryName{directory, file.name}, file) {
+				reportedNames = append(reportedNames, file.name)
+			}
 		}
 	}
-	return reportedCount
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	pending.listedNames = reportedNames
+	return len(reportedNames)
 }
 
 // reportListedFile leaves each file to its lookup that may need an alias, or whose receiver may have to drop pages.
