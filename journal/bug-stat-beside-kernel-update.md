@@ -11,6 +11,7 @@ In 6 of the 8 that I printed, the next call was right 1 µs later, too soon for 
 A reply without a timeout would not suffice, since the kernel also stores the timeout after it has cleared the mask.
 
 **Cost.** One more request for each such directory. The median creation took 662 and 804 µs instead of 578 and 510 µs, in two runs on a loaded machine.
+Opening the directory by its handle also expires its entry, so the next path walk sends a lookup. Two replies without a timeout saved 1 of an unlink's 6 requests, and were removed again for the reason above.
 
 **What remains.** The window of about 1 µs stays for files, whose own `stat` can wait for pages, for another node's changes, for a mount by another user, and for the first request of a second thread.
 Only a mount that caches no attributes would close it, and each component of a path would then cost a request.

@@ -109,6 +109,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 			return err
 		}
 		target.size.observeRequest(from)
+		target.cache.readers.observeRequest(from)
 		defer target.size.history.observeRequest(from)
 		if in.NodeId == fs.root.id { // It has no lookup.
 			if err := from.waitForChannel(fs.lifetime, fs.moves.watchDirectory(target, in.Caller)); err != nil {
@@ -167,7 +168,7 @@ func (fs *fileSystem) readAttributeReply(from caller, target *node, in *fuse.Get
 		if fs.isRenameThroughAlias(&in.InHeader, target) {
 			out.Mode, timeout = out.Mode|writeBits, 0
 		}
-		out.SetTimeout(target.limitAttributeTimeout(in.Pid, in.NodeId, timeout))
+		out.SetTimeout(target.limitAttributeTimeout(in.NodeId, timeout))
 		if err == nil && in.NodeId == target.id && isSizeDeferred(fs.synchronizePermissions(from, target)) {
 			return errOldPermissions
 		}

@@ -106,18 +106,18 @@ func (c *creation) runWithParent(required claim) error {
 func (c *creation) reportFile(out *fuse.EntryOut) error {
 	fs, child := c.fs, c.child
 	if c.parentGrant == 0 || c.in.NodeId != c.parent.id {
-		return fs.reportEntry(c.in.Pid, c.entryName, child, false, out)
+		return fs.reportEntry(c.entryName, child, false, out)
 	}
 	isCacheable := fs.entries.prepareLookup(c.from, c.parent, child)
 	pins, isPinned := fs.tryPinLocks(claimMeta(c.parent, loftlock.EX), claimMeta(child, loftlock.PR), claimData(child, loftlock.EX))
 	defer pins.unpinAll()
 	if !isPinned || pins[0].Sequence() != c.parentGrant || !fs.isNameOf(c.entryName, child) {
-		return fs.reportEntry(c.in.Pid, c.entryName, child, false, out)
+		return fs.reportEntry(c.entryName, child, false, out)
 	}
 	fs.mutex.Lock()
 	child.sizeBarrier.unsubscribedGrant = pins[2].Sequence()
 	fs.mutex.Unlock()
-	err := fs.reportEntry(c.in.Pid, c.entryName, child, true, out)
+	err := fs.reportEntry(c.entryName, child, true, out)
 	if err == nil && isCacheable {
 		fs.entries.cacheReply(&c.in.InHeader, c.entryName, child, out)
 	}

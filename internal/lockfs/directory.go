@@ -48,7 +48,7 @@ func (fs *fileSystem) reportNewEntry(header *fuse.InHeader, parent *node, name s
 	if header.NodeId != parent.id && child.isDirectory() { // The kernel would keep it below the alias.
 		return fs.reportAlias(child, out)
 	}
-	return fs.reportEntry(header.Pid, entryName{parent, name}, child, false, out)
+	return fs.reportEntry(entryName{parent, name}, child, false, out)
 }
 
 // createEntry runs create, which adds name to parent, as the caller and under the directory's lock.

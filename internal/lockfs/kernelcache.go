@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
-	"github.com/lofthouse-pictures/loftlock/internal/lockfs/names"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 )
 
@@ -34,7 +33,7 @@ type kernelCache struct {
 	hasOutdatedMode atomic.Bool
 	// conflictDeadlines is the boot time until which each lock counts as contended.
 	conflictDeadlines [slotCount]time.Duration
-	gate              names.AttributeGate
+	readers           attributeReaders
 
 	hasPages      bool
 	lastPageRead  time.Time

@@ -102,7 +102,7 @@ func (fs *fileSystem) reportListedFile(pending *pendingEntry, name entryName, fi
 		fs.moves.recordFileName(name, child) {
 		return false
 	}
-	if fs.reportEntry(pending.request.ThreadID, name, child, true, file.out) != nil {
+	if fs.reportEntry(name, child, true, file.out) != nil {
 		*file.out = fuse.EntryOut{}
 		return false
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/names"
-	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 )
 
 // entryName is a name in a directory.
@@ -149,9 +148,10 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 	if fs.source.isNFS && fs.moves.isOwnThread(l.from.threadID) {
 		_ = readCurrentStat(child.descriptor, &stat) // The owner may be new. reportEntry reports a failure.
 	}
+	child.cache.readers.observeRequest(l.from)
 	pins, isLocked := fs.tryPinLocks(claimAttributes(child)...)
 	defer pins.unpinAll()
-	if err := fs.reportEntry(l.from.threadID, l.entryName, child, isLocked && !fs.needsSizeUpgrade(child), out); err != nil {
+	if err := fs.reportEntry(l.entryName, child, isLocked && !fs.needsSizeUpgrade(child), out); err != nil {
 		return err
 	}
 	fs.delayEntryReply(l.from, child, out)
@@ -217,13 +217,13 @@ func (l *lookup) hasLostPreviousName(child *node) bool {
 }
 
 // reportEntry fills out and counts the kernel's new reference to child.
-func (fs *fileSystem) reportEntry(threadID uint32, name entryName, child *node, isLocked bool, out *fuse.EntryOut) error {
+func (fs *fileSystem) reportEntry(name entryName, child *node, isLocked bool, out *fuse.EntryOut) error {
 	timeout, err := fs.reportAttributes(child, isLocked, &out.Attr)
 	if err != nil {
 		return err
 	}
 	out.NodeId = child.id
-	out.SetAttrTimeout(child.limitAttributeTimeout(threadID, child.id, timeout))
+	out.SetAttrTimeout(child.limitAttributeTimeout(child.id, timeout))
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if child.lookupCount == 0 {
@@ -236,10 +236,9 @@ func (fs *fileSystem) reportEntry(threadID uint32, name entryName, child *node, 
 	return nil
 }
 
-// limitAttributeTimeout returns zero instead of timeout if the kernel must not cache the attributes that threadID gets for nodeID.
-func (n *node) limitAttributeTimeout(threadID uint32, nodeID uint64, timeout time.Duration) time.Duration {
-	if nodeID != n.id || n.isDirectory() && !n.cache.gate.AdmitReply(threadID, boottime.Now()) ||
-		n.names.isRestarting() || n.names.flushEnded.Load() != nil || n.names.lastChange.Load().blocksWalks(n) {
+// limitAttributeTimeout returns zero instead of timeout if the kernel must not cache the attributes for nodeID.
+func (n *node) limitAttributeTimeout(nodeID uint64, timeout time.Duration) time.Duration {
+	if nodeID != n.id || n.names.isRestarting() || n.names.flushEnded.Load() != nil || n.names.lastChange.Load().blocksWalks(n) {
 		return 0
 	}
 	return timeout

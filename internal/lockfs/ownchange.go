@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
@@ -115,17 +116,49 @@ func (fs *fileSystem) delayEntryReply(from caller, target *node, out *fuse.Entry
 // discardOvertakenAttributes precedes the reply to a change of target. For most changes the kernel only marks its
 // attributes invalid, and would then cache those of an earlier reply that is still in transit.
 func (fs *fileSystem) discardOvertakenAttributes(target *node) {
-	if target.isDirectory() {
+	if target.isDirectory() { // A series of changes would also discard each reply of synchronizePermissions.
 		fs.mutex.Lock()
 		target.names.changeDeadline = boottime.Now() + conflictTimeout
 		fs.mutex.Unlock()
-		target.cache.gate.RecordChange()
 		if fs.getLock(lockKey{target, metaSlot}).Mode() == loftlock.CW {
 			return // No reply under this grant has been cacheable.
 		}
-		defer target.cache.gate.RecordChange()
-		target.size.mutex.Lock() // A series of changes would discard each reply of synchronizePermissions.
+		target.size.mutex.Lock()
 		defer target.size.mutex.Unlock()
+		defer fs.refreshSharedDirectory(target)
 	}
 	fs.invalidateInode(target, attributesOnly, 0)
+}
+
+// attributeReaders tells whether several threads request the attributes of a node.
+type attributeReaders struct {
+	lastThreadID atomic.Uint32
+	isShared     atomic.Bool
+}
+
+func (r *attributeReaders) observeRequest(from caller) {
+	if previousID := r.lastThreadID.Swap(from.threadID); previousID != 0 && previousID != from.threadID {
+		r.isShared.Store(true)
+	}
+}
+
+// refreshSharedDirectory gives the kernel the attributes of directory after their invalidation. The kernel marks
+// attributes valid before it stores them, so a stat beside the reply to another thread would get the previous ones.
+// It needs the size's mutex.
+func (fs *fileSystem) refreshSharedDirectory(directory *node) {
+	if fs.owner.Uid != 0 || !directory.cache.readers.isShared.Load() {
+		return
+	}
+	fs.runBlockingCall(func() {
+		size, err := readSize(directory.descriptor)
+		if err != nil || fs.lifetime.Err() != nil { // A server that has stopped would never answer.
+			return
+		}
+		if descriptor := fs.openKernelFileAsRoot(directory); descriptor != noDescriptor {
+			defer closeDescriptor(descriptor)
+			fs.runOwnRequests(&sizeRefresh{target: directory, size: size}, func() {
+				_ = readCurrentStat(descriptor, new(unix.Statx_t)) // After a failure the attributes stay invalid.
+			})
+		}
+	})
 }
