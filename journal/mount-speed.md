@@ -49,15 +49,18 @@ The first version opened `/dev/fuse` inside the temporary mount namespace, which
 
 ## How long the kernel may cache
 
-The aim was to cache entries and attributes for as long as their lock is held. They still expire after 1 s.
+The aim was to cache entries and attributes for as long as their lock is held.
 
 | Option | Problem |
 |---|---|
 | No timeout, with the page guard and the daemon as revokers | If all three processes are killed or frozen, nobody revokes. `read` and `fstat` of an open file would then be stale without limit, where now only a mapping is |
 | No timeout for entries, gated by the directory's attributes | Safe, but an expired file then costs a `GETATTR` instead of a `LOOKUP`, and either drops the cached ACL |
 | The rest of the lease, 4.4 to 5.4 s | Helps only a file that is used again after 1 to 5 s. A killed mount, and each deadlock that ends by expiry, would block other nodes five times as long |
+| No timeout for closed files, whose paths the directories' attributes gate | `fstat` of an `O_PATH` descriptor sends no request, and after `umount -f` no notification is accepted |
 
-None was built. The third is the next step if a workload shows that reuse distance. It needs a table of the cached nodes for the daemon.
+The third was built for **stable** files, which have not changed for 10 s and so rarely meet such a deadlock. Directories keep 1 s. The daemon needs no table of the cached nodes: it reads the
+latest expiry from the mount's record file, which outlasts both processes, and waits the full 4 s if it cannot. It opens no file of another user, so only a mount by root has long timeouts.
+A launch that is repeated after more than 4 s gains nothing.
 
 ## Missing names
 
@@ -114,7 +117,38 @@ The advisory lock itself is not cached. An idle one would appear in `loftlock lo
 
 Prefetching a whole directory after a few lookups would multiply the locks of tasks that each read 5 of 1,000 frames. So the mount prefetches only after four
 lookups that are consecutive in the order of the listing, the names or the inode numbers, and then at most twice as many files as the scan has visited, or 16.
-`READDIRPLUS` was not built: it bypasses the cached listing, and removes one of the three requests that `ls -l` sends for a file.
+On NFS eight threads also fetch the attributes and ACLs of those files. Over a model of a client with 1 ms of latency, a first read of 1,000 files then took 1.6 times as long as
+on the source instead of 1.9 times, in one loaded run each. A repetition after 5 s took 0.36 times as long, with 13 calls instead of 1,012.
+
+`READDIRPLUS` for every listing would lock each file for `find`. So a listing carries attributes only if its thread has looked up half of the files of its previous one. Its first file gets
+none, and shows whether the scan continues. `du` of 100 directories then sends 820 requests instead of 10,624, and `ls -l` of 10,000 files 21,598 instead of 30,040. The rest are the
+two `GETXATTR` of each file. `find` and `glob` send 0 and 2 more. The kernel asks only for the first part of a listing unless lookups come between, so `du` gains little in one large directory.
+
+The receiver of such a reply waits for a concurrent lookup of a listed name, and a revocation waits until the receiver has created the inode. If that lookup waited for the directory's lock, two nodes could
+deadlock. So a listing carries nothing while a lookup is unanswered, and a later lookup of a reported name needs no lock. That rules out NFS.
+
+## A remote site
+
+A worker with 30 ms to the servers, through delaying proxies. Times are milliseconds, one run each. The second column has a later tree, with two access locks for each directory.
+
+| Row | Before | All files at the first lookup, the open lock with the lookup, and the subdirectories' watches | And their access locks |
+|---|---|---|---|
+| 500 files in order, in 5 directories | 3,145 | 1,394 | 962 |
+| 200 of them in a random order | 9,549 | 1,370 | 940 |
+| Python, 200 modules in 100 directories | 31,038 | 12,372 | 6,416 |
+| `find` in 100 directories | 6,253 | 4,118 | 458 |
+
+The configured site selects this. A measured latency would also have selected it on an overloaded node of the primary site, where it multiplies the locks of a task that reads few files.
+
+## Creations
+
+| Change | Gain |
+|---|---|
+| The reply is cacheable if the directory's grant has lasted since the creation | A following `stat`, `chmod` or rename needs no lookup. 1,000 creations: 5,017 requests instead of 6,019 |
+| No other node can have opened such a file, so its first write skips the try-lock of the size barrier | `tar` of 500 files: 2,116 lock operations instead of 3,114 |
+| The removal of a small file queries its path locks afterwards, if the source has ample space | One round trip less. Without that condition, a test of a full source failed |
+
+Requesting the locks of the next inode numbers would hide a creation's one wait. It was not built, since those may be other nodes' files.
 
 ## Memory
 
