@@ -34,6 +34,7 @@ type clientSettings struct {
 	// DelayFactor multiplies the delays between operations, so that the short form fits two cores.
 	DelayFactor int
 	HasChurn    bool
+	HasSets     bool
 	HasRestarts bool
 	// IsEmbedded is set if the client runs in the process of its embedded node.
 	IsEmbedded    bool
@@ -112,6 +113,7 @@ func (c *cluster) startClient(m *machine, clientInterface string) *clientProcess
 		Name: fmt.Sprintf("n%dc%d", m.number, c.clientCount), Interface: clientInterface,
 		Binary: *binaryPath, Socket: m.getSocketPath(), Directory: c.recorder.Load().directory,
 		Node: m.number, NodeCount: c.nodeCount, Daemon: daemonID, Seed: *seed + uint64(c.clientCount), HasChurn: c.isSoak,
+		HasSets:    *isLong || c.isSoak,
 		IsEmbedded: m.isEmbedded && clientInterface == "go", BulkNameCount: c.bulkNameCount, HasRestarts: c.hasRestarts, Staging: c.staging,
 		DelayFactor: c.getDelayFactor(), Resources: slices.Concat(hotResources, commonResources, sparseResources[:2]),
 	}

@@ -16,6 +16,7 @@
 //
 //   - Busy and mostly free resources: Every mode and kind, two lockspaces, try-locks, timeouts, conversions and value
 //     blocks, through the synchronous and asynchronous methods
+//   - Sets, in the long form and the soak: LockAll of overlapping resources in any order and mode, with and without a timeout
 //   - Owners: Locks in ascending order, and deadlock cycles of two, three and four owners, with shared and exclusive
 //     holders
 //   - Conversions with DemoteOnDeadlock: Demotions, also racing with a timeout

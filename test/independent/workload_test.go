@@ -29,6 +29,7 @@ var (
 	assetResources   = listResources("asset", 6)   // mostly read, with AllowDelegation
 	cancelResources  = listResources("cancel", 1)
 	fileResources    = listResources("file", 3)
+	setResources     = listResources("set", 6)     // taken together, in any order
 	orderedResources = listResources("ordered", 4) // owners lock in ascending order, so no request may be a victim
 	cyclicResources  = []string{"/cyclic/left", "/cyclic/right"}
 	// An owner locks one resource of a ring and then the next, so each cycle has as many owners as the ring has resources.
@@ -40,7 +41,7 @@ var (
 
 	// A migration repeats the blocking notifications, and would hide a missing one. So the last cached resource is not moved.
 	movedResources = slices.Concat(allResources[:len(allResources)-1], lockspaceResources)
-	allResources   = slices.Concat(hotResources, sparseResources, commonResources, cancelResources, fileResources, orderedResources, cyclicResources,
+	allResources   = slices.Concat(hotResources, sparseResources, commonResources, cancelResources, fileResources, setResources, orderedResources, cyclicResources,
 		slices.Concat(ringResources...), assetResources, demoteResources, cachedResources)
 )
 
@@ -79,6 +80,9 @@ func (w *worker) startGoLoops() {
 	w.startLoop(80*time.Millisecond, w.lockFile)
 	w.startLoop(20*time.Millisecond, w.useAsset)
 	w.startOwnerLoops()
+	if stride := w.NodeCount / baseNodeCount; w.HasSets && w.Node%stride == 0 { // as in startOwnerLoops
+		w.startLoop(100*time.Millisecond/time.Duration(stride), w.lockSet)
+	}
 	isCancellationConfirmed := true
 	w.startLoop(30*time.Millisecond, func(random *rand.Rand) { isCancellationConfirmed = w.cancelRequest(random, isCancellationConfirmed) })
 	if w.HasChurn {
@@ -268,6 +272,32 @@ func (w *worker) lockFile(random *rand.Rand) {
 		defer w.releaseLock(held)
 	}
 	sleepRandomly(random, 20*time.Millisecond)
+}
+
+// lockSet records one LockAll call as a request for each member, without its ticket.
+func (w *worker) lockSet(random *rand.Rand) {
+	_, timeout := drawWait(random)
+	var template event
+	ctx, cancel := createContext(&template, timeout)
+	defer cancel()
+	var members []loftlock.SetMember
+	var calls []event
+	for _, index := range random.Perm(len(setResources))[:1+random.IntN(4)] {
+		template.Resource, template.Mode = setResources[index], drawMode(random)
+		members = append(members, loftlock.SetMember{Resource: parseResource(template.Resource), Mode: parseMode(template.Mode)})
+		calls = append(calls, w.recordCall(template))
+	}
+	set, err := w.client.LockAll(ctx, members)
+	for index, call := range calls {
+		if err != nil {
+			w.recordFailure(call, err)
+			continue
+		}
+		held := &heldLock{set.Lock(index), call}
+		w.recordGrant(held)
+		defer w.releaseLock(held)
+	}
+	sleepRandomly(random, 5*time.Millisecond)
 }
 
 // cancelRequest races a cancellation with the grant, and then looks for the process in the queue.
