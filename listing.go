@@ -28,6 +28,8 @@ type LockFilter struct {
 	// Limit is the most locks to return: 100 by default, and at most 4096.
 	// Fewer are returned if their names exceed 512 KiB.
 	Limit int
+	// PartCount, up to 256, divides the locks into parts by their names, and PartIndex selects one. That lists more than Limit.
+	PartCount, PartIndex int
 	// WithBlockers also asks the master of each waiter what that waits for.
 	WithBlockers bool
 	// KnownDirectories serves the search for locks on hard links, which docs/paths.md describes. If it is set, a user who
@@ -124,7 +126,7 @@ func (c *Client) ListLocks(ctx context.Context, filter LockFilter) (LockListing,
 func (f *LockFilter) toProtocol() (*wire.LockFilter, error) {
 	result := &wire.LockFilter{
 		PID: f.PID, Lockspace: []byte(f.Lockspace), IsWaitingOnly: f.WaitingOnly, Limit: f.Limit,
-		NeedsBlockers: f.WithBlockers,
+		NeedsBlockers: f.WithBlockers, PartCount: f.PartCount, PartIndex: f.PartIndex,
 	}
 	if f.Kind != nil {
 		if !f.Kind.IsValid() {

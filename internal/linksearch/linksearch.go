@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/bits"
 	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 const (
@@ -73,6 +75,9 @@ func (s Search) listOldHolders(ctx context.Context, filter loftlock.LockFilter) 
 		return slices.DeleteFunc(listing.Locks,
 			func(lock loftlock.ListedLock) bool { return lock.IsWaiting || isYoungHolder(lock) }), nil
 	}
+	if filter.Node != 0 && max(filter.PartCount, 1) < wire.MaxPartCount {
+		return s.listHoldersByPart(ctx, filter, 1+listing.OmittedCount/max(len(listing.Locks), 1))
+	}
 	if filter.Node != 0 {
 		return nil, fmt.Errorf("%w: node %d has too many path locks to search for those on the file's other hard links",
 			loftlock.ErrUnavailable, filter.Node)
@@ -111,6 +116,20 @@ func (s Search) listLocks(ctx context.Context, filter loftlock.LockFilter) (loft
 			return listing, ctx.Err()
 		}
 	}
+}
+
+// listHoldersByPart divides the part of filter, which has over overflowFactor listings' worth of locks.
+func (s Search) listHoldersByPart(ctx context.Context, filter loftlock.LockFilter, overflowFactor int) (all []loftlock.ListedLock, err error) {
+	partCount := max(filter.PartCount, 1)
+	filter.PartCount = min(partCount<<bits.Len(uint(overflowFactor)), wire.MaxPartCount)
+	for ; filter.PartIndex < filter.PartCount; filter.PartIndex += partCount {
+		holders, err := s.listOldHolders(ctx, filter)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, holders...)
+	}
+	return all, nil
 }
 
 func (s Search) listHoldersByNode(ctx context.Context, filter loftlock.LockFilter) (all []loftlock.ListedLock, err error) {

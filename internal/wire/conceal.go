@@ -48,14 +48,30 @@ func (f *LockFilter) Conceal(lock *ListedLock) {
 // DigestComponent returns two hexadecimal digits: the low byte of the CRC-32 of component without its decimal digits,
 // plus the number that those form. So the frames of a sequence differ, and together reveal no more of their stem than one does.
 func DigestComponent(component string) string {
+	return fmt.Sprintf("%02x", computeDigest([]byte(component)))
+}
+
+func computeDigest(component []byte) byte {
 	var number byte
 	stem := make([]byte, 0, len(component))
-	for _, character := range []byte(component) {
+	for _, character := range component {
 		if '0' <= character && character <= '9' {
 			number = number*10 + character - '0'
 		} else {
 			stem = append(stem, character)
 		}
 	}
-	return fmt.Sprintf("%02x", byte(crc32.ChecksumIEEE(stem))+number)
+	return byte(crc32.ChecksumIEEE(stem)) + number
+}
+
+// MaxPartCount bounds LockFilter.PartCount.
+const MaxPartCount = 256
+
+// IsInPart reports whether name is in the part of a listing that f selects. That reveals no more than the digests do.
+func (f *LockFilter) IsInPart(name []byte) bool {
+	var sum byte
+	for component := range bytes.SplitSeq(name, []byte("/")) {
+		sum += computeDigest(component)
+	}
+	return int(sum)%f.PartCount == f.PartIndex
 }

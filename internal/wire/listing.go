@@ -32,6 +32,9 @@ type LockFilter struct {
 	NeedsBlockers bool `json:"blockers,omitempty"`
 	// KnownDirectories, like Directories in form, asks for other users' locks with concealed names; see Conceal.
 	KnownDirectories [][]byte `json:"known_directories,omitempty"`
+	// PartCount, unless it is zero, divides the names into that many parts, of which PartIndex selects one.
+	PartCount int `json:"part_count,omitempty"`
+	PartIndex int `json:"part_index,omitempty"`
 	// ViewerID is the user who asks, or nil for an operator. The asked daemon sets it.
 	ViewerID *uint32 `json:"viewer_id,omitempty"`
 }
@@ -49,6 +52,8 @@ func (f *LockFilter) Check() error {
 	case len(f.KnownDirectories) > MaxKnownDirectoryCount || len(f.KnownDirectories) > 0 && !f.SelectsFamilies():
 		return fmt.Errorf("the filter has %d known directories: expected at most %d, and only families of path names as its directories",
 			len(f.KnownDirectories), MaxKnownDirectoryCount)
+	case f.PartCount < 0 || f.PartCount > MaxPartCount || f.PartIndex < 0 || f.PartIndex >= max(f.PartCount, 1):
+		return fmt.Errorf("the filter has part %d of %d: expected at most %d parts, counted from 0", f.PartIndex, f.PartCount, MaxPartCount)
 	case f.PID < 0:
 		return fmt.Errorf("pid %d is negative", f.PID)
 	case f.Limit < 0 || f.Limit > MaxListedCount:

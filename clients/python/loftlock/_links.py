@@ -28,6 +28,7 @@ from ._volume import Tree
 _MAX_CLOCK_OFFSET = 24 * 3600  # how far the clock of a file server may be behind this machine's
 _USUAL_CLOCK_OFFSET = 10  # the same, for a holder whose path cannot be examined
 _MAX_LISTED_COUNT = 4096  # the daemon's limit
+_MAX_PART_COUNT = 256  # the same
 _RETRY_INTERVAL = 0.1
 _MAX_KNOWN_DIRECTORY_COUNT = 64  # the daemon's limit
 _MAX_KNOWN_DIRECTORY_BYTES = 8192
@@ -148,7 +149,9 @@ class LinkSearch:
                 return False
         return None
 
-    def _list_holders(self, directories: list[bytes], node: int) -> Steps[list[dict[str, Any]]]:
+    def _list_holders(
+        self, directories: list[bytes], node: int, part_index: int = 0, part_count: int = 1
+    ) -> Steps[list[dict[str, Any]]]:
         known = [base64.b64encode(name).decode() for name in directories]
         lock_filter = {
             "lockspace": base64.b64encode(self._volume.lockspace or b"default").decode(),
@@ -156,6 +159,8 @@ class LinkSearch:
             "known_directories": known,
             "limit": _MAX_LISTED_COUNT,
         }
+        if part_count > 1:
+            lock_filter |= {"part_index": part_index, "part_count": part_count}
         listing = yield from self._send_query(
             {"command": "list", "node": node, "filter": lock_filter}
         )
@@ -165,6 +170,12 @@ class LinkSearch:
         # A listing omits its youngest holders.
         if not listing["omitted_count"] or len(old_holders) < len(holders):
             return old_holders
+        if node and part_count < _MAX_PART_COUNT:
+            factor = 1 + listing["omitted_count"] // max(len(listing["locks"] or ()), 1)
+            count, holders = min(part_count << factor.bit_length(), _MAX_PART_COUNT), []
+            for index in range(part_index, count, part_count):
+                holders += yield from self._list_holders(directories, node, index, count)
+            return holders
         if node:
             message = f"node {node} has too many path locks"
             raise UnavailableError(f"{message} to search for those on the file's other hard links")

@@ -38,6 +38,7 @@ type listingStep struct {
 	isGroupSelected bool
 	// listsConcealed says that the locks of an invisible session are listed too, with concealed names.
 	listsConcealed bool
+	name           []byte
 }
 
 // ListLocks passes the locks of the node's clients to collector while the work budget lasts, and changes nothing.
@@ -59,7 +60,7 @@ func (s *listingStep) visitLock(cell arena.Cell) {
 	binding := s.getLockBinding(lock)
 	client := s.sessions.byID[binding.session]
 	if !client.isOpen || filter.PID != 0 && filter.PID != client.pid || !s.selectsGroup(binding.group) ||
-		!s.listsConcealed && !s.collector.IsVisible(binding.session) {
+		!s.listsConcealed && !s.collector.IsVisible(binding.session) || filter.PartCount != 0 && !s.isInPart(lock) {
 		return
 	}
 	if lock.getMode().IsValid() && !filter.IsWaitingOnly {
@@ -84,6 +85,13 @@ func (s *listingStep) visitRequest(cell arena.Cell, request *requestRecord, id S
 	entry := s.describeWaiter(cell, request, index)
 	entry.Age = age
 	s.addEntry(cell, entry)
+}
+
+func (s *listingStep) isInPart(lock *lockRecord) bool {
+	group := s.Groups.Get(s.getLockBinding(lock).group)
+	s.name = resource.AppendName(s.name[:0], s.Groups.LoadKey(group), s.getFile(group, lock), s.View.GroupDigits)
+	s.Cells.AddWork(workPerListedLock / 4)
+	return s.filter.IsInPart(s.name)
 }
 
 // selectsGroup needs no file, because a group's key has the whole directory of its names.
