@@ -19,6 +19,7 @@ from ._clock import compute_deadline
 from ._connection import TRY_TIMEOUT, Connection
 from ._errors import LockLostError, LoftlockError, NotHeldError, Timeout
 from ._grant import Grant
+from ._handle import LockRequest
 from ._hold import Hold, get_current_task
 from ._interrupts import mutex
 from ._options import LockArguments, LockOptions
@@ -54,6 +55,8 @@ class BaseLock(metaclass=_LockType):
     Holders exclude each other as processes do. A holder may acquire the lock again, and must
     release it as many times.
     """
+
+    _is_opaque = True  # whether the lock has exactly one name, which needs no resolution
 
     def __init__(
         self,
@@ -196,6 +199,7 @@ class BaseLock(metaclass=_LockType):
         poll_interval: float | None = None,
         blocking: bool | None = None,
         cancel_check: Callable[[], bool] | None = None,
+        sent_request: LockRequest | None = None,
     ) -> Steps[None]:
         """Acquire the lock for the task `async_owner`, or if that is None for this thread."""
         options, task, is_async = self._options, get_current_task(), async_owner is not None
@@ -211,9 +215,11 @@ class BaseLock(metaclass=_LockType):
         hold.is_try = timeout == 0 or not (self.blocking if blocking is None else blocking)
         hold.deadline = compute_deadline(TRY_TIMEOUT if hold.is_try else timeout)
         hold.poll_interval = self.poll_interval if poll_interval is None else poll_interval
-        hold.cancel_check = cancel_check
+        hold.cancel_check, hold.sent_request = cancel_check, sent_request
         try:
-            connection = find_connection(options.client)
+            connection = (
+                sent_request.connection if sent_request else find_connection(options.client)
+            )
             if connection is None:
                 arguments = (options.client, self._name, hold.deadline)
                 connection = yield Call(functools.partial(connect_client, *arguments))

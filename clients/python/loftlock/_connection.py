@@ -207,17 +207,24 @@ class Connection:
                 self.output.extend(_wire.encode_cancel(request.id))
             self.flush_output()
 
-    def wait_for_answer(self, request: Request, deadline: float) -> bool:
-        """Send the output and return whether `request` is done before `deadline`."""
-        if request.is_done:
-            return True
-        if sys.is_finalizing():
-            return self._wait_without_reader(request, deadline)
+    def wait_for_answer(
+        self, request: Request, deadline: float, after_send: Callable[[], None] | None = None
+    ) -> bool:
+        """Send the output and return whether `request` is done before `deadline`.
+
+        `after_send` is called once, if possible while the daemon works on the request.
+        """
+        if request.is_done or sys.is_finalizing():
+            if after_send:
+                after_send()
+            return request.is_done or self._wait_without_reader(request, deadline)
         thread = threading.get_ident()
         try:
             with mutex:
                 self._leader = self._leader or thread
                 self.flush_output()
+            if after_send:
+                after_send()
             if self._leader == thread:
                 self._read_as_leader(request, min(deadline, time.monotonic() + LEADER_TIMEOUT))
         finally:

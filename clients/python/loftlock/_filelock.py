@@ -31,6 +31,8 @@ _CLOSE_POLICIES = ("default", "raise", "suppress")
 class BaseFileLock(BaseLock):
     """A lock on a file, whatever its spelling. The file need not exist, and is not created."""
 
+    _is_opaque = False
+
     def __init__(
         self,
         lock_file: Name | None = None,

@@ -95,7 +95,8 @@ class Grant:
         self._primary = handles[resolution.primary_index]
         self._handles = handles
         self._update_sequence()
-        self._repeat_notifications()
+        if self._early_notifications:  # The caller holds the mutex.
+            self._repeat_notifications()
 
     def _repeat_notifications(self) -> None:
         with mutex:
@@ -106,6 +107,9 @@ class Grant:
     def _update_sequence(self) -> None:
         # A release carries its node's Lamport clock, which has passed all these numbers, to the
         # master of each name. So the next grant of any name is higher.
+        if len(self._handles) == 1:
+            self._sequence = self._handles[0].sequence
+            return
         self._sequence = max([handle.sequence for _, handle in self._list_relevant_handles()])
 
     def _list_relevant_handles(self) -> list[tuple[ResourceName, Handle]]:

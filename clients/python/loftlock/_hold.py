@@ -63,6 +63,9 @@ def get_current_task() -> asyncio.Task[Any] | None:
 class Hold:
     """The grants that one thread or task has through one lock object."""
 
+    is_short = False  # whether _shortpath.py has created it
+    sent_request: LockRequest | None = None  # that _shortpath.py has left unfinished
+
     def __init__(self, name: str, options: LockOptions, owner: object, is_async: bool) -> None:
         """`owner` is a thread, a task, or None if all threads share the hold."""
         self.name = name
@@ -434,6 +437,10 @@ class Hold:
                 raise error
 
     def _append_request(self, name: ResourceName) -> LockRequest:
+        if sent := self.sent_request:
+            self.requests.append(sent)
+            self.sent_request = None
+            return sent
         connection, options = self.connection, self.options
         modes = {kind: name.select_mode(mode) for kind, mode in options.modes.items()}
         listeners: list[Callable[[bytes], None]] = []

@@ -4,13 +4,20 @@ from __future__ import annotations
 
 import functools
 import inspect
+import threading
 from collections.abc import Callable, Coroutine
+from types import FrameType
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar
 
 from ._base import BaseLock, create_deferred_error, find_generator_frame
+from ._client import find_connection
+from ._clock import compute_deadline
+from ._connection import recover_connections
 from ._errors import LoftlockError, NotHeldError
 from ._hold import get_current_task
-from ._steps import ReleaseCoroutine, Steps, run_steps, run_steps_async
+from ._interrupts import check_not_nested
+from ._shortpath import ShortAcquisition, has_short_path, release_hold
+from ._steps import ReleaseCoroutine, run_steps, run_steps_async
 
 if TYPE_CHECKING:
     from typing_extensions import Self
@@ -43,17 +50,53 @@ class Lock(BaseLock):
             ConnectionClosedError: The daemon cannot be reached.
         """
         acquisition = _Acquisition(self)
-        self._run_acquisition(self._acquire(None, timeout, poll_interval, blocking, cancel_check))
+        self._run_acquisition(None, timeout, poll_interval, blocking, cancel_check)
         return acquisition
 
-    def _run_acquisition(self, steps: Steps[None]) -> None:
+    def _run_acquisition(
+        self,
+        generator_frame: FrameType | None,
+        timeout: float | None = None,
+        poll_interval: float | None = None,
+        blocking: bool | None = None,
+        cancel_check: Callable[[], bool] | None = None,
+    ) -> None:
+        options, request = self._options, None
         counter = self.lock_counter if self._holds else 0
         try:
-            run_steps(steps)
+            if self._can_take_short_path() and (connection := find_connection(options.client)):
+                check_not_nested()
+                timeout = self.timeout if timeout is None else timeout
+                compute_deadline(timeout)  # It refuses an invalid one.
+                is_try = timeout == 0 or not (self.blocking if blocking is None else blocking)
+                request = ShortAcquisition(connection, self._name, [*options.modes.values()], [])
+                thread = threading.current_thread()
+                if hold := request.request_hold(self._encoded_name, options, thread, is_try):
+                    self._register_hold(hold, None)
+                    self._record_block(generator_frame)
+                    return
+            run_steps(self._acquire(None, timeout, poll_interval, blocking, cancel_check, request))
+            self._record_block(generator_frame)
         except BaseException:  # An interrupt may have come after the last step.
-            if self._options.thread_local and self.lock_counter > counter:
+            if request:
+                recover_connections()
+            if options.thread_local and self.lock_counter > counter:
                 self.release()
+            elif request:
+                request.abandon()
+                self._outcomes[threading.current_thread()] = False
             raise
+
+    def _can_take_short_path(self) -> bool:
+        is_opaque = self._is_opaque and not self._holds
+        return is_opaque and has_short_path(self._options) and get_current_task() is None
+
+    def _try_short_release(self) -> bool:
+        hold = self._holds.get(threading.current_thread()) if len(self._holds) == 1 else None
+        if not (hold and hold.is_short and hold.entries == [None]) or hold.is_exposed:
+            return False
+        check_not_nested()
+        return self._options.confirm_release and release_hold(hold, self._holds)
 
     def release(self, force: bool = False) -> None:
         """Undo one `acquire` of the caller, or with `force` all. Do nothing if nobody holds it.
@@ -61,15 +104,17 @@ class Lock(BaseLock):
         With `confirm_release`, return once a non-blocking request on any node would see that.
         Raise LockLostError if the lock was lost, and NotHeldError if only others hold it.
         """
-        run_steps(self._release(get_current_task(), force))
+        if not self._try_short_release():
+            run_steps(self._release(get_current_task(), force))
 
     def __enter__(self) -> Self:
-        self._run_acquisition(self._enter_block(None, find_generator_frame()))
+        self._run_acquisition(find_generator_frame())
         return self
 
     def __exit__(self, _: object, block_error: BaseException | None, *__: object) -> None:
         try:
-            run_steps(self._exit_block())
+            if not self._try_short_release():
+                run_steps(self._exit_block())
         except LoftlockError as error:
             self._handle_exit_error(error, block_error)
 

@@ -24,6 +24,8 @@ _SINGLE_LOCK_ARGUMENTS = ("byte_range", "is_singleton", "on_blocking", "on_recla
 class BaseMultiLock(BaseLock):
     """A lock on several files. Two of them never deadlock, and a large one does not starve."""
 
+    _is_opaque = False
+
     def __init__(
         self,
         paths: Iterable[Name] | Mapping[Name, Mode | str],
