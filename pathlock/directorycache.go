@@ -16,6 +16,9 @@ type directoryCache struct {
 	mountpoints map[string]bool
 	// revalidatedDirectory is the last one of revalidateDirectory.
 	revalidatedDirectory string
+	// listings serves the directories on listedDevice, which is zero or that of the last volume.
+	listings     *listingCache
+	listedDevice uint64
 }
 
 type volumeKey struct {
@@ -23,8 +26,8 @@ type volumeKey struct {
 	mountpoint, lockspace string
 }
 
-func newDirectoryCache() *directoryCache {
-	return &directoryCache{walks: map[string]pathWalk{}, volumes: map[volumeKey]volume{}, mountpoints: map[string]bool{}}
+func newDirectoryCache(listings *listingCache) *directoryCache {
+	return &directoryCache{listings: listings, walks: map[string]pathWalk{}, volumes: map[volumeKey]volume{}, mountpoints: map[string]bool{}}
 }
 
 func (c *directoryCache) walkPath(filePath string, bypassedMounts []*mountinfo.Info) (pathWalk, error) {
@@ -43,7 +46,29 @@ func (c *directoryCache) walkPath(filePath string, bypassedMounts []*mountinfo.I
 		}
 		c.walks[directory] = walk
 	}
-	return continueWalk(pathWalk{cloneWithRoom(walk.components), cloneWithRoom(walk.inodes), walk.symlinks}, leaf, bypassedMounts)
+	walk = pathWalk{cloneWithRoom(walk.components), cloneWithRoom(walk.inodes), walk.symlinks}
+	depth := len(walk.components)
+	if depth == 0 || len(walk.inodes) < depth || walk.inodes[depth-1].device != c.listedDevice {
+		return continueWalk(walk, leaf, bypassedMounts)
+	}
+	directory = joinComponents(walk.components)
+	listing := c.listings.getListing(directory)
+	if c.listings.isUnlisted(listing, directory, leaf) {
+		walk.components = append(walk.components, leaf)
+		return walk, nil
+	}
+	walk, err := continueWalk(walk, leaf, bypassedMounts)
+	if len(walk.inodes) < len(walk.components) {
+		listing.missCount.Add(1)
+	}
+	return walk, err
+}
+
+// noteVolume enables the listings for the following paths if a lookup on found is a request to another process.
+func (c *directoryCache) noteVolume(found *volume) {
+	if c.listedDevice = 0; found.mount.FSType == mountType || isNFS(found.mount) {
+		c.listedDevice = getDevice(found.mount)
+	}
 }
 
 // revalidateDirectory calls Revalidate once for consecutive files of directory.
@@ -77,7 +102,7 @@ func (c *directoryCache) findVolume(device uint64, filePath, lockspace, bootID s
 		key.mountpoint = c.findMountpoint(filePath)
 		c.volumes[key] = found
 	}
-	if found.proxyName != "" {
+	if c.noteVolume(&found); found.proxyName != "" {
 		found.proxyName = getProxyName(found.mount, filePath)
 	}
 	return found, nil

@@ -211,7 +211,7 @@ func (s *scopeRequest) createPlan(ctx context.Context) (guardPlan, error) {
 	}
 	var plan guardPlan
 	err = callStorage(ctx, func() error { // It may outlast ctx.
-		cache, checkedMounts := newDirectoryCache(), map[string]bool{}
+		cache, checkedMounts := newDirectoryCache(newListingCache(len(s.members))), map[string]bool{}
 		for index, member := range request.members {
 			r, err := request.resolveFile(ctx, cache, index, nil)
 			if err != nil {

@@ -7,19 +7,14 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"time"
 	"weak"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 )
 
-const (
-	// maxSetPinCount bounds the descriptors that a set keeps for its existing files.
-	maxSetPinCount = 256
-	// mountCheckTimeoutPerFile extends mountCheckTimeout for each file of a set.
-	mountCheckTimeoutPerFile = time.Millisecond
-)
+// maxSetPinCount bounds the descriptors that a set keeps for its existing files.
+const maxSetPinCount = 256
 
 // Member is one file of a set.
 type Member struct {
@@ -167,16 +162,7 @@ func (s *Set) CoverDirectory(directory string) error {
 // Unlock is [Lock.Unlock] for all members. It writes the changes of every file before it releases any.
 func (s *Set) Unlock(ctx context.Context) error {
 	flushErr := s.flushFiles(ctx)
-	limited, cancel := context.WithTimeout(ctx, holderQueryTimeout+time.Duration(len(s.files))*mountCheckTimeoutPerFile)
-	defer cancel()
-	pathErrors := make([]error, len(s.files))
-	_ = forEachConcurrently(len(s.files), func(_ *directoryCache, index int) error { // Each file is visited.
-		lock := s.files[index]
-		if limited.Err() == nil {
-			pathErrors[index] = lock.checkPath(limited, true)
-		}
-		return nil
-	})
+	pathErr := s.checkPathsForRelease(ctx)
 	for _, lock := range s.files {
 		heldLocks.Delete(weak.Make(lock))
 		lock.watch.mutex.Lock()
@@ -188,7 +174,7 @@ func (s *Set) Unlock(ctx context.Context) error {
 	for _, lock := range slices.Concat(s.guards.release(), s.intentions.release()) {
 		locks = append(locks, (*session.Lock)(lock))
 	}
-	return errors.Join(flushErr, summarizeErrors(pathErrors), (*session.Client)(s.client).UnlockAll(ctx, locks))
+	return errors.Join(flushErr, pathErr, (*session.Client)(s.client).UnlockAll(ctx, locks))
 }
 
 func (s *Set) flushFiles(ctx context.Context) error {

@@ -19,12 +19,14 @@ import (
 func TestPathSets(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3})
 	for name, test := range map[string]func(*fixture){
-		"HasNamesOfSingleLocks":   testSetHasNamesOfSingleLocks,
-		"FailureKeepsNoLock":      testSetFailureKeepsNoLock,
-		"FilesChangeInWait":       testSetFilesChangeInWait,
-		"WaitsForNewHardLink":     testSetWaitsForNewHardLink,
-		"ReportsRetargetedLink":   testSetReportsRetargetedLink,
-		"NoDeadlockWithSpellings": testSetsDoNotDeadlockWithSpellings,
+		"HasNamesOfSingleLocks":        testSetHasNamesOfSingleLocks,
+		"FailureKeepsNoLock":           testSetFailureKeepsNoLock,
+		"FilesChangeInWait":            testSetFilesChangeInWait,
+		"WaitsForNewHardLink":          testSetWaitsForNewHardLink,
+		"ReportsRetargetedLink":        testSetReportsRetargetedLink,
+		"ReportsRenameFromOtherHolder": testSetReportsRenameFromOtherHolder,
+		"LinkIntoLargeSet":             testLinkIntoLargeSet,
+		"NoDeadlockWithSpellings":      testSetsDoNotDeadlockWithSpellings,
 	} {
 		t.Run(name, func(t *testing.T) { test(newFixture(t, cluster)) })
 	}
@@ -186,4 +188,35 @@ func BenchmarkLockAll(b *testing.B) {
 			}
 		}
 	}
+}
+
+func testSetReportsRenameFromOtherHolder(f *fixture) {
+	frames := listFramePaths("a", 40)
+	for _, isRenamed := range []bool{false, true} {
+		set, err := pathlock.LockAll(f.ctx, f.second, listMembers(frames...))
+		f.requireSuccess(err)
+		for _, frame := range frames {
+			f.requireSuccess(createFile(frame))
+		}
+		if isRenamed {
+			f.holdPath("b/comp", loftlock.PR)
+			f.requireSuccess(os.Rename("b/comp", frames[20]))
+		}
+		if err := set.Unlock(f.ctx); errors.Is(err, pathlock.ErrPathChanged) != isRenamed {
+			f.Errorf("Unlock returned %v, and isRenamed is %v", err, isRenamed)
+		}
+		for _, frame := range frames {
+			f.requireSuccess(os.Remove(frame))
+		}
+	}
+}
+
+// testLinkIntoLargeSet has more path locks on one node than a listing holds.
+func testLinkIntoLargeSet(f *fixture) {
+	frames := listFramePaths("a", 4200)
+	set, err := pathlock.LockAll(f.ctx, f.first, listMembers(frames...))
+	f.requireSuccess(err, createFile(frames[4199]), os.Link(frames[4199], "b/last"))
+	f.expectConflict("b/last", true)
+	f.expectConflict("b/hard", false)
+	f.requireSuccess(set.Unlock(f.ctx))
 }

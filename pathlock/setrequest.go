@@ -24,8 +24,9 @@ const (
 // A worker visits consecutive indexes with one cache, and stops at its first error.
 func forEachConcurrently(count int, visit func(cache *directoryCache, index int) error) error {
 	errs := make([]error, min(max(count/minFilesPerWorker, 1), maxWorkerCount))
+	listings := newListingCache(count)
 	runWorker := func(worker int) {
-		cache := newDirectoryCache()
+		cache := newDirectoryCache(listings)
 		for index := count * worker / len(errs); index < count*(worker+1)/len(errs) && errs[worker] == nil; index++ {
 			errs[worker] = visit(cache, index)
 		}

@@ -3,17 +3,24 @@
 from __future__ import annotations
 
 import copy
+import itertools
+import operator
 import os
 import stat
+from collections.abc import Sequence
 
 from ._coherence import MISSING_ERRORS, revalidate_caches, revalidate_path
-from ._interrupts import reraise_interrupt
+from ._interrupts import reraise_interrupt, suppress_system_errors
 from ._nameset import RANK_INODE, RANK_RELATIVE, Key, get_rank
 from ._path import Resolution, ResourceName, resolve_path
 from ._resource import Mode
 
 # The names of a directory's files are those of this missing one, with another last component.
 _PLACEHOLDER = b"\x01loftlock\x01"
+# A directory of these file systems is listed once _MISSING_COUNT of its files have been missing.
+_LISTED_FILE_SYSTEMS = (b"fuse.loftlock", b"nfs", b"nfs4")
+_MISSING_COUNT = 4
+_ENTRIES_PER_FILE = 16  # bounds the cost of listing a large directory for a small set
 
 
 class SetFile:
@@ -32,6 +39,11 @@ class SetFile:
     def get_destination(self) -> bytes:
         """Return the path without symbolic links."""
         return self._replace_leaf(self.template.path)
+
+    def is_same_file(self, other: SetFile) -> bool:
+        """Return whether `other` has the same destination and inode number."""
+        inodes = [file.status and file.status.st_ino for file in (self, other)]
+        return inodes[0] == inodes[1] and self.get_destination() == other.get_destination()
 
     def get_typed_path(self) -> bytes:
         """Return the path as it was given, from the working directory of its resolution."""
@@ -84,7 +96,11 @@ def list_members(resolution: Resolution, mode: Mode) -> list[tuple[Key, Mode]]:
 class _Directory:
     """What the files with one typed directory have in common."""
 
-    def __init__(self, template: Resolution) -> None:
+    def __init__(self, template: Resolution, budget: list[int]) -> None:
+        """`budget` has the number of entries that all directories together may still list."""
+        self._budget, self._missing_count = budget, 0
+        self._entries: set[bytes] | None = None  # in lower case
+        self._is_remote = template.volume.mount.type in _LISTED_FILE_SYSTEMS
         self.template = template
         self.prefix = template.path[: -len(_PLACEHOLDER)]
         self.stems = [
@@ -95,48 +111,91 @@ class _Directory:
         self.is_usable = template.file is None and self.prefix != b"/"
         self.device = os.stat(self.prefix).st_dev if self.exists else 0
         self.mountpoints = {mount.mountpoint for mount in template.volume.mounts}
+        self._last_template, self._was_equal = template, True
 
-    def resolve_file(self, path: bytes, leaf: bytes, mode: Mode) -> SetFile | None:
+    def resolve_file(
+        self, path: bytes, leaf: bytes, mode: Mode, previous: SetFile | None
+    ) -> SetFile | None:
         """Return None unless the file is missing, or has one link and is no mount point."""
-        file = SetFile(path, mode, self.template, leaf)
-        if self.exists:
+        status = None
+        if self.exists and not (self._entries is not None and self._is_unlisted(leaf)):
             try:
-                file.status = os.lstat(self.prefix + leaf)
+                status = os.lstat(destination := self.prefix + leaf)
             except OSError as error:
-                reraise_interrupt(error)
-                if error.errno not in MISSING_ERRORS:
+                if error.errno not in MISSING_ERRORS or not error.filename:
+                    reraise_interrupt(error)
                     return None
-        file.members = [
-            ((rank, stem + leaf, lockspace), mode) for rank, stem, lockspace in self.stems
-        ]
-        if status := file.status:
-            is_plain = stat.S_ISREG(status.st_mode) and status.st_nlink < 2
-            if (
-                not is_plain
-                or status.st_dev != self.device
-                or self.prefix + leaf in self.mountpoints
+                self._count_missing_file()
+            else:
+                is_plain = stat.S_ISREG(status.st_mode) and status.st_nlink < 2
+                if not is_plain or status.st_dev != self.device or destination in self.mountpoints:
+                    return None
+        if previous and previous.leaf and self._is_equal(previous.template):
+            old_status = previous.status
+            if old_status is status or (
+                old_status and status and old_status.st_ino == status.st_ino
             ):
-                return None
+                return previous
+        file = SetFile(path, mode, self.template, leaf)
+        file.members = [((rank, stem + leaf, space), mode) for rank, stem, space in self.stems]
+        if status:
+            file.status = status
             if (key := file.members[0][0])[0] == RANK_RELATIVE:
                 file.members[0] = key, ResourceName(key[2], key[1], True).select_mode(mode)
             file.members.append((file.get_inode_key(), mode))
         return file
 
+    def _is_unlisted(self, leaf: bytes) -> bool:
+        """Return whether no entry can have the name `leaf`, also on a server that ignores case."""
+        assert self._entries is not None
+        is_plain = (
+            leaf.isascii() and b"~" not in leaf and leaf[:1] != b"."
+        )  # not a short or hidden name
+        return is_plain and leaf.lower() not in self._entries
+
+    def _count_missing_file(self) -> None:
+        """List a remote directory that has many missing files, which saves a request for each."""
+        self._missing_count += 1
+        if self._missing_count != _MISSING_COUNT or not self._is_remote:
+            return
+        with suppress_system_errors(), os.scandir(self.prefix) as entries:
+            names = [entry.name.lower() for entry in itertools.islice(entries, self._budget[0])]
+            self._budget[0] -= len(names)
+            if self._budget[0]:
+                self._entries = set(names)
+
+    def _is_equal(self, template: Resolution) -> bool:
+        """Return whether the earlier `template` has led to the same directory and names."""
+        if template is not self._last_template:
+            fields = operator.attrgetter("names", "traces", "directory", "volume")
+            self._last_template, self._was_equal = (
+                template,
+                fields(template) == fields(self.template),
+            )
+        return self._was_equal
+
 
 def resolve_files(
-    requested: list[tuple[bytes, Mode]], lockspace: bytes, boot_id: bytes
+    requested: list[tuple[bytes, Mode]],
+    lockspace: bytes,
+    boot_id: bytes,
+    earlier_files: Sequence[SetFile] = (),
 ) -> list[SetFile]:
-    """Return the present names of each path of `requested`."""
+    """Return the present names of each path of `requested`.
+
+    `earlier_files` is empty or an earlier result, whose elements are reused if they are unchanged.
+    """
     directories: dict[bytes, _Directory | None] = {}
-    files = []
-    for path, mode in requested:
-        typed_directory, separator, leaf = path.rpartition(b"/")
-        typed_directory += separator
+    files, budget = [], [_ENTRIES_PER_FILE * len(requested)]
+    for (path, mode), previous in itertools.zip_longest(requested, earlier_files):
+        start = path.rfind(b"/") + 1
+        typed_directory, leaf, file = path[:start], path[start:], None
         if typed_directory not in directories:
-            directories[typed_directory] = _resolve_directory(typed_directory, lockspace, boot_id)
-        directory, file = directories[typed_directory], None
-        if directory and leaf not in (b"", b".", b".."):
-            file = directory.resolve_file(path, leaf, mode)
+            directories[typed_directory] = _resolve_directory(
+                typed_directory, lockspace, boot_id, budget
+            )
+        if (directory := directories[typed_directory]) and leaf not in (b"", b".", b".."):
+            file = directory.resolve_file(path, leaf, mode, previous)
         if not file:
             resolution = resolve_path(path, lockspace, boot_id, True)
             assert resolution
@@ -148,13 +207,13 @@ def resolve_files(
 
 
 def _resolve_directory(
-    typed_directory: bytes, lockspace: bytes, boot_id: bytes
+    typed_directory: bytes, lockspace: bytes, boot_id: bytes, budget: list[int]
 ) -> _Directory | None:
     try:
         template = resolve_path(typed_directory + _PLACEHOLDER, lockspace, boot_id, True)
         assert template
         template.pin = None
-        directory = _Directory(template)
+        directory = _Directory(template, budget)
     except (OSError, ValueError) as error:  # The resolution of the file itself reports the cause.
         reraise_interrupt(error)
         return None

@@ -165,7 +165,7 @@ class SetHold(Hold):
 
         def resolve() -> list[SetFile]:
             revalidate_files(granted)
-            return resolve_files(requested, lockspace, self.boot_id)
+            return resolve_files(requested, lockspace, self.boot_id, granted)
 
         files: list[SetFile] = yield self._create_call(resolve)
         linked = {i: f for i, f in zip(indexes, files) if not f.leaf and f.template.get_links()}
@@ -349,22 +349,24 @@ class SetGrant(Grant):
     def _list_changed_files(self) -> dict[int, SetFile]:
         requested = [(file.get_typed_path(), file.mode) for file in self._files]
         try:
-            files = resolve_files(requested, self._lock_options.encoded_lockspace, self._boot_id)
+            files = resolve_files(
+                requested, self._lock_options.encoded_lockspace, self._boot_id, self._files
+            )
         except StorageError:  # The holder cannot use the path either.
             return {}
         return {
             index: current
             for index, (granted, current) in enumerate(zip(self._files, files))
-            if granted.get_destination() != current.get_destination()
-            or (granted.status and granted.status.st_ino)
-            != (current.status and current.status.st_ino)
+            if granted is not current and not granted.is_same_file(current)
         }
 
     def _exclude_free_inodes(self, changed: dict[int, SetFile]) -> Steps[list[int]]:
         """Return the indexes of `changed`, without the new files that have no other holder.
 
-        Pipelined try-locks show that a hundred times as fast as a query for each file.
+        Pipelined try-locks show that without a query for each file.
         """
+        if not changed:
+            return []
         keys = {
             index: file.get_inode_key()
             for index, file in changed.items()
@@ -372,7 +374,8 @@ class SetGrant(Grant):
             and index not in self._pins
             and file.get_destination() == self._files[index].get_destination()
         }
-        modes = join_modes([(key, changed[index].mode) for index, key in keys.items()])
+        unheld_keys = {index: key for index, key in keys.items() if key not in self._names.modes}
+        modes = join_modes([(key, changed[index].mode) for index, key in unheld_keys.items()])
         probes, sorted_keys = (
             NameSet(self._connection, self._name, self._lock_options),
             sorted(modes),

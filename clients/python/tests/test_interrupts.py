@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import functools
 import os
 import random
 import signal
@@ -9,7 +10,7 @@ import subprocess
 import sys
 import time
 
-from loftlock import FileLock, Lock, Mode, RangeOwner
+from loftlock import FileLock, Lock, Mode, MultiLock, RangeOwner
 
 from .cluster import REPOSITORY
 from .support import TIMEOUT, ClusterTestCase, wait_until
@@ -62,6 +63,16 @@ class InterruptTest(ClusterTestCase):
             grant.check_valid()
         self.assertFalse(self.is_available())
 
+    def test_interrupts_leak_no_uncontended_lock(self):
+        lock = Lock(self.name, TIMEOUT, client=self.first)
+
+        def use_lock():
+            with lock:
+                pass
+
+        self.interrupt_repeatedly(KeyboardInterrupt(), use_lock, lambda: lock.release(force=True))
+        self.acquire_grant(self.second)
+
     def test_interrupts_leak_no_range(self):
         owner = RangeOwner(self.name, client=self.first)
 
@@ -76,6 +87,23 @@ class InterruptTest(ClusterTestCase):
 
         self.interrupt_repeatedly(KeyboardInterrupt(), use_ranges, clean_up)
         wait_until(lambda: not self.second.get_range_locks(self.name)["granted"], "no range")
+
+    def test_interrupts_leak_no_member_of_a_set(self):
+        names = [f"{self.name}/{index}" for index in range(12)]
+        held = self.acquire_grant(self.first)
+        for paths, is_exact in (names, True), (names[:3], False):
+            lock = MultiLock(paths, TIMEOUT, exact=is_exact, client=self.first)
+
+            def use_set(lock=lock):
+                with lock:
+                    pass
+
+            self.interrupt_repeatedly(
+                KeyboardInterrupt(), use_set, functools.partial(lock.release, force=True)
+            )
+            held.check_valid()
+            with MultiLock(paths, TIMEOUT, exact=is_exact, client=self.second):
+                pass
 
     def test_release_at_interpreter_exit_outlasts_paused_daemon(self):
         with subprocess.Popen(

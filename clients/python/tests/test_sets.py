@@ -1,10 +1,12 @@
 """MultiLock. `first` and `second` are on different nodes."""
 
 import asyncio
+import fcntl
 import os
 import pickle
 import random
 import signal
+import subprocess
 import tempfile
 import threading
 
@@ -24,7 +26,8 @@ from loftlock._path import resolve_path
 from loftlock._pathset import list_members, resolve_files
 from loftlock._volume import read_boot_id
 
-from .cluster import Cluster
+from . import test_trees
+from .cluster import Cluster, get_binary
 from .support import TIMEOUT, ClusterTestCase, wait_until
 
 
@@ -225,6 +228,26 @@ class PathSetTest(SetTestCase):
                 MultiLock(["b/comp", "b/first"], 0, client=self.first).acquire()
         self.assertEqual(failure.exception.lock_file, "b/first")
 
+    def test_hard_link_is_found_among_more_locks_than_a_listing_holds(self):
+        frames = self.list_frames(4200, "a")
+        with MultiLock(frames, TIMEOUT, client=self.first):
+            self.create_file(frames[-1])
+            os.link(frames[-1], "b/last")
+            with FileLock("b/hard", 3 * TIMEOUT, client=self.second):
+                pass
+            acquisition = self.executor.submit(self.wait_until_free, ["b/last"])
+            command = [
+                get_binary(),
+                "locks",
+                "--waiting",
+                "--socket",
+                self.cluster.get_socket_path(2),
+            ]
+            wait_until(
+                lambda: frames[-1].encode() in subprocess.check_output(command), "the link waits"
+            )
+        acquisition.result()
+
     def test_release_reports_only_a_changed_path(self):
         frames = self.list_frames(200, "current")
         with MultiLock(frames, TIMEOUT, client=self.first) as lock:
@@ -254,6 +277,25 @@ class PathSetTest(SetTestCase):
         while not all(result.done() for result in results):
             self.wait_until_free(["a/x", f"{self.root}/b/comp", "path/new"])
         self.assertEqual([result.result() for result in results], [[0] * 5] * 2)
+
+
+class MountSetTest(test_trees.TreeTestCase):
+    start_mount = test_trees.EnforcementTest.start_mount
+
+    def test_listing_shows_the_frames_that_another_node_has_created(self):
+        os.makedirs(self.root + "/source/shot")
+        mounts = [self.start_mount(node) for node in (1, 2)]
+        frames, others = ([f"{mount}/shot/f.{n:03}" for n in range(100)] for mount in mounts)
+        command = ["run", "-n", "--write", f"{mounts[0]}/shot/f.###", "--frames=0-99", "true"]
+        self.assertEqual(self.cluster.run_command(*command), 0)
+        for frame in (others[50], others[99]):
+            with open(frame, "wb") as file:
+                fcntl.flock(file, fcntl.LOCK_EX)
+                self.assertEqual(self.cluster.run_command(*command), 1)
+                self.assertRaises(Timeout, MultiLock(frames, 0, client=self.first).acquire)
+                fcntl.flock(file, fcntl.LOCK_UN)
+            with MultiLock(frames, TIMEOUT, client=self.first), open(frame, "rb") as file:
+                self.assertRaises(BlockingIOError, fcntl.flock, file, fcntl.LOCK_SH | fcntl.LOCK_NB)
 
 
 class SetRestartTest(SetTestCase):
