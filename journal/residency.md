@@ -44,3 +44,18 @@ The second did not mount again after a restart of the daemon, because a drained 
 
 In `test/guest/systemd.sh`, a 768 MiB guest swapped out 650,000 pages beside 100 busy processes. The daemon had 23 MiB resident
 and nothing in swap, and was not suspended.
+
+## The executable's pages
+
+The executable grew until its pages were 21 to 23.5 of the 32 MiB that a daemon may have beside its cap. A third of its code belongs to other commands, and Linux maps a whole folio of the page cache for one
+fault, so nearly all of its 11 MB of read-only data were resident. Resident MiB of a loaded daemon among three, one run each:
+
+| After the start | Resident |
+|---|---|
+| Nothing | 28.2 |
+| Unmap the read-only data before `mlockall` instead | No gain: the rest of the start maps it again |
+| Unmap it | 26.8 |
+| And split it into mappings of 64, 32 or 16 KiB, which bound each fault | 26.2; 24.9; 24.3 |
+| With 32 KiB, also unmap the code of the other commands | 23.2 |
+
+The cost is about 400 more mappings. A recovery can also have more page faults on read-only data, which was never loaded on purpose, and which come from the disk if the machine has evicted it.

@@ -104,6 +104,7 @@ func serveDaemon(configPath string, settings *config.Config, blockingLogger *slo
 	if err != nil {
 		return err
 	}
+	go trimExecutable(logger)
 	go func() { // Reading the file can block, which must not delay a shutdown.
 		for range reloads {
 			node.Reload(func() (*config.Config, error) { return config.Load(configPath) })

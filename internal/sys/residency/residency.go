@@ -7,7 +7,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -66,26 +65,7 @@ func loadCode() error {
 
 // DiscardPages returns whole pages of a private anonymous mapping to the kernel, also after LockMemory.
 // They then read as zeros, and are locked again by their next use.
-func DiscardPages(pages []byte) error {
-	if err := unix.Madvise(pages, unix.MADV_DONTNEED); !errors.Is(err, unix.EINVAL) {
-		return err
-	}
-	if err := unix.Madvise(pages, unix.MADV_DONTNEED_LOCKED); !errors.Is(err, unix.EINVAL) {
-		return err
-	}
-	return unlockAndDiscardPages(pages)
-}
-
-// unlockAndDiscardPages replaces MADV_DONTNEED_LOCKED before Linux 5.18.
-func unlockAndDiscardPages(pages []byte) error {
-	err := errors.Join(unix.Munlock(pages), unix.Madvise(pages, unix.MADV_DONTNEED))
-	//nolint:gosec // Package unix has no wrapper for mlock2.
-	_, _, errno := unix.Syscall(unix.SYS_MLOCK2, uintptr(unsafe.Pointer(&pages[0])), uintptr(len(pages)), mlockOnFault)
-	if errno != 0 {
-		return errors.Join(err, errno)
-	}
-	return err
-}
+func DiscardPages(pages []byte) error { return newPageRange(pages).discard() }
 
 // RaisePriority gives every thread the lowest nice value, from which its I/O priority follows, and exempts the
 // process from the out-of-memory killer. Threads and child processes inherit both. It needs root.

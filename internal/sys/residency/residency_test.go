@@ -13,15 +13,15 @@ import (
 
 const mebibyte = 1 << 20
 
-// readLockedBytes returns the resident and locked size of the mapping that starts at memory.
-func readLockedBytes(t *testing.T, memory []byte) int {
+// readMappingBytes returns a field of smaps, for the mapping that starts at memory.
+func readMappingBytes(t *testing.T, memory pageRange, field string) int {
 	t.Helper()
 	mappings, err := os.ReadFile("/proc/self/smaps")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, text, _ := strings.Cut(string(mappings), fmt.Sprintf("\n%#p-", memory))
-	_, text, _ = strings.Cut(text, "\nLocked:")
+	_, text, _ := strings.Cut(string(mappings), fmt.Sprintf("\n%08x-", memory.start))
+	_, text, _ = strings.Cut(text, "\n"+field+":")
 	var kibibytes int
 	if _, err := fmt.Sscan(text, &kibibytes); err != nil {
 		t.Fatal(err)
@@ -35,7 +35,10 @@ func TestLockedMemoryIsLazyAndCanBeDiscarded(t *testing.T) {
 	} else if err != nil {
 		t.Fatal(err)
 	}
-	discardFunctions := map[string]func([]byte) error{"current": DiscardPages, "before 5.18": unlockAndDiscardPages}
+	discardFunctions := map[string]func([]byte) error{
+		"current":     DiscardPages,
+		"before 5.18": func(pages []byte) error { return newPageRange(pages).unlockAndDiscard() },
+	}
 	for kernel, discardPages := range discardFunctions {
 		// The inaccessible ends keep the kernel from merging the mapping with its neighbors.
 		mapping, err := unix.Mmap(-1, 0, 66*mebibyte, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
@@ -51,13 +54,13 @@ func TestLockedMemoryIsLazyAndCanBeDiscarded(t *testing.T) {
 			for offset := 0; offset < 4*mebibyte; offset += os.Getpagesize() {
 				memory[offset] = 1
 			}
-			if lockedBytes := readLockedBytes(t, memory); lockedBytes != 4*mebibyte {
+			if lockedBytes := readMappingBytes(t, newPageRange(memory), "Locked"); lockedBytes != 4*mebibyte {
 				t.Errorf("%s: %d bytes are locked after 4 MiB were used", kernel, lockedBytes)
 			}
 			if err := discardPages(memory[mebibyte : 4*mebibyte]); err != nil {
 				t.Fatal(err)
 			}
-			if lockedBytes := readLockedBytes(t, memory); lockedBytes != mebibyte {
+			if lockedBytes := readMappingBytes(t, newPageRange(memory), "Locked"); lockedBytes != mebibyte {
 				t.Errorf("%s: %d bytes are locked after all but 1 MiB were discarded", kernel, lockedBytes)
 			}
 		}
