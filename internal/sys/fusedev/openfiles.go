@@ -1,8 +1,11 @@
 package fusedev
 
 import (
+	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -25,6 +28,7 @@ type openFileScan struct {
 	matchPath string
 	// isIncomplete says that any file may be open.
 	isIncomplete bool
+	reader       bufio.Reader
 }
 
 // FindOpenFiles searches /proc for the open and mapped files of device, and sends no request to its file system.
@@ -128,17 +132,32 @@ func (s *openFileScan) addThread(directory string) error {
 	if err := s.addDescriptors(directory + "fd/"); err != nil {
 		return err
 	}
-	mappings, err := os.ReadFile(directory + "maps")
-	deviceField := fmt.Sprintf("%02x:%02x", unix.Major(s.device), unix.Minor(s.device))
-	for line := range strings.Lines(string(mappings)) {
-		if !strings.Contains(line, deviceField) {
-			continue
-		}
-		if fields := strings.Fields(line); len(fields) > 4 && fields[3] == deviceField {
-			inode, _ := strconv.ParseUint(fields[4], 10, 64) // The kernel has written it.
-			start, end, _ := strings.Cut(fields[0], "-")
-			s.addInode(inode, directory+"../../map_files/"+strings.TrimLeft(start, "0")+"-"+strings.TrimLeft(end, "0"))
-		}
+	return s.addMappings(directory)
+}
+
+// addMappings reads line by line, since one process can list megabytes and a daemon's heap counts against its cap.
+func (s *openFileScan) addMappings(directory string) error {
+	mappings, err := os.Open(directory + "maps")
+	if err != nil {
+		return err
 	}
-	return err
+	defer mappings.Close()
+	s.reader.Reset(mappings)
+	deviceField := fmt.Appendf(nil, "%02x:%02x", unix.Major(s.device), unix.Minor(s.device))
+	for isContinued := false; ; {
+		line, isPrefix, err := s.reader.ReadLine()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if !isContinued && bytes.Contains(line, deviceField) {
+			if fields := strings.Fields(string(line)); len(fields) > 4 && fields[3] == string(deviceField) {
+				inode, _ := strconv.ParseUint(fields[4], 10, 64) // The kernel has written it.
+				start, end, _ := strings.Cut(fields[0], "-")
+				s.addInode(inode, directory+"../../map_files/"+strings.TrimLeft(start, "0")+"-"+strings.TrimLeft(end, "0"))
+			}
+		}
+		isContinued = isPrefix // Only a path is that long.
+	}
 }

@@ -5,6 +5,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -36,5 +38,26 @@ ctypes.CDLL(None).pthread_exit(None)`, path)
 	}
 	if !FindOpenFiles(stat.Dev, nil)(stat.Ino) || !FindProcessFiles(stat.Dev, holder.Process.Pid)(stat.Ino) {
 		t.Errorf("the open file of process %d was not found", holder.Process.Pid)
+	}
+}
+
+func TestScanOfManyMappingsAllocatesLittle(t *testing.T) {
+	const mappingCount, maxAllocatedBytes = 20_000, 256 << 10
+	pageSize := os.Getpagesize()
+	pages, err := unix.Mmap(-1, 0, mappingCount*pageSize, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Munmap(pages) //nolint:errcheck // The mapping exists.
+	for pair := range slices.Chunk(pages, 2*pageSize) {
+		if err := unix.Mprotect(pair[:pageSize], unix.PROT_READ); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	FindProcessFiles(unix.Mkdev(0xfff, 0xff), os.Getpid())
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > maxAllocatedBytes {
+		t.Errorf("the scan has allocated %d bytes, expected at most %d", after.TotalAlloc-before.TotalAlloc, maxAllocatedBytes)
 	}
 }
