@@ -337,6 +337,12 @@ var checkerCases = []struct {
 		s.addEvents(event{Type: eventMemory, Daemon: 7, Worker: true, Start: 30, Time: 31, CapBytes: 100, PeakBytes: 30},
 			event{Type: eventMemory, Daemon: 8, Start: 30, Time: 31, CapBytes: 100, PeakBytes: selectValue[int64](isViolating, 30, 70)})
 	}},
+	{"reclaim", "long after a refusal", false, func(s *script, isViolating bool) {
+		s.addCall("b", "EX", 11, event{Daemon: 7, Resource: "other"})
+		s.addEvents(event{Type: eventFail, ID: "b", Time: 12, Error: errorMemory, RetryAfter: 1})
+		writeReclaim(s, selectValue[int64](isViolating, 4, 1)*oneSecond)
+		s.addEvents(event{Type: eventMemory, Daemon: 7, Start: 5 * oneSecond, Time: 5 * oneSecond, CapBytes: 100, PeakBytes: 30})
+	}},
 	{"reclaim", "not under pressure", false, func(s *script, isViolating bool) {
 		writeReclaim(s, selectValue[int64](isViolating, 6, 2)*oneSecond)
 		s.addEvents(event{Type: eventPressure, Daemon: 7, Start: oneSecond, Time: 5 * oneSecond})

@@ -62,7 +62,7 @@
 //     conversion. Holders release only when notified, so a missing notification fails the no-loss check. Each
 //     notification needs a conflicting request of that mode.
 //   - A node under memory pressure asks for its reclaimable locks. None stays unasked for 3 s above the shed
-//     watermark, and none is asked for before the node has used a third of its cap.
+//     watermark, and none is asked for before the node has used a third of its cap or has had a refusal.
 //   - WatchMembership reports each change once, in order. The watchers of all nodes are compared.
 //   - An embedded node keeps the same promises. Its in-process locks are recorded while it is killed, paused, cut
 //     off, closed and shut down.

@@ -49,6 +49,17 @@ func hasSeenPressure(samples []event, sample event) bool {
 	})
 }
 
+// wasRefusedBefore reports whether a client of the daemon of r has had a refusal for memory in the reclaimTimeout before notifiedTime.
+// Another node's memory is pressure too. The client may record the refusal after the notification, so its call counts.
+func wasRefusedBefore(h *history, r *request, notifiedTime int64) bool {
+	for _, other := range h.requests {
+		if other.Daemon == r.Daemon && other.Error == errorMemory && other.Time < notifiedTime && other.failTime > notifiedTime-reclaimTimeout {
+			return true
+		}
+	}
+	return false
+}
+
 // checkReclaimNotifications requires that a node asks for its reclaimable locks under memory pressure, and not before any.
 func checkReclaimNotifications(h *history, report reportFunc) {
 	for _, r := range h.requests {
@@ -62,7 +73,7 @@ func checkReclaimNotifications(h *history, report reportFunc) {
 		samples := h.events[eventMemory]
 		if index := slices.IndexFunc(samples, func(sample event) bool {
 			return sample.Daemon == r.Daemon && sample.Start > notifiedTime && sample.PeakBytes > 0
-		}); index >= 0 && !hasSeenPressure(samples, samples[index]) {
+		}); index >= 0 && !hasSeenPressure(samples, samples[index]) && !wasRefusedBefore(h, r, notifiedTime) {
 			report("%v was asked for at %d, but peak_bytes is %d of %d at %d", r, notifiedTime, samples[index].PeakBytes, samples[index].CapBytes, samples[index].Time)
 		}
 		endTime := min(notifiedTime, cmp.Or(r.releaseTime, infiniteTime), cmp.Or(h.killTimes[r.Client], infiniteTime))
