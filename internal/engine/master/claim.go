@@ -92,8 +92,12 @@ func (m *Master) checkClaim(cell arena.Cell, groupCopy *Copy, owner view.MemberI
 	case request.Options&peer.OptionValue != 0:
 		return m.awaitClaim(cell, m.claimValues(cell))
 	default:
-		if !wasParked { // else it could undo the widening that it has waited for
+		// A request that was parked could undo the widening that it has waited for.
+		if !wasParked && (owner != m.Self || m.boundsOtherNodes()) {
 			m.observeRequest(cell, groupCopy, owner, request)
+		}
+		if len(m.claims.byCopy) == 0 {
+			break
 		}
 		if current := m.claims.byCopy[cell]; current != nil && !m.coverRequest(cell, groupCopy, current, owner, request) {
 			return m.awaitClaim(cell, m.claims.byCopy[cell])

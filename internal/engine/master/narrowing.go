@@ -79,18 +79,20 @@ func (m *Master) findOrAddCounter(cell arena.Cell) *requestCounter {
 	return counter
 }
 
-// observeRequest may narrow the claim of a copy ahead of a request.
+// observeRequest may narrow the claim of a copy ahead of a request. Unless boundsOtherNodes holds, owner must be another node.
 func (m *Master) observeRequest(cell arena.Cell, groupCopy *Copy, owner view.MemberID, request *peer.Acquisition) {
-	items := request.Items[:request.ItemCount]
-	hasRead := slices.ContainsFunc(items, func(item peer.Item) bool { return resource.PR.Covers(item.Mode) })
+	var hasRead, hasWrite bool
+	for _, item := range request.Items[:request.ItemCount] {
+		isRead := resource.PR.Covers(item.Mode)
+		hasRead, hasWrite = hasRead || isRead, hasWrite || !isRead
+	}
 	if !m.boundsOtherNodes() {
-		if owner != m.Self && (hasRead || m.ClaimsEagerly) && m.Groups.Get(groupCopy.Group).Location != 0 {
+		if (hasRead || m.ClaimsEagerly) && m.Groups.Get(groupCopy.Group).Location != 0 {
 			m.countRequest(cell, groupCopy, true, false)
 		}
 		return
 	}
 	m.claims.policy.needsServiceLease = true
-	hasWrite := slices.ContainsFunc(items, func(item peer.Item) bool { return !resource.PR.Covers(item.Mode) })
 	m.observeReadOnly(cell, groupCopy, hasWrite && !m.isFailingTry(cell, owner, request))
 	if owner != m.Self && m.claims.byCopy[cell] != readOnlyClaim {
 		m.countRequest(cell, groupCopy, hasRead || m.ClaimsEagerly, m.HasRack && (hasWrite || m.ClaimsEagerly) && !m.IsInOwnRack(owner))

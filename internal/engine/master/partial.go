@@ -131,8 +131,8 @@ func (m *Master) checkPartialRouting(cell arena.Cell, state *rebuild, owner view
 
 // retryBehindHolders follows a release or a downgrade in a copy.
 func (m *Master) retryBehindHolders(cell arena.Cell) {
-	if m.IsPartial(cell) {
-		m.wakeParked(&m.findPartial(cell).parkedBehindHolders)
+	if partial := m.findPartial(cell); partial != nil {
+		m.wakeParked(&partial.parkedBehindHolders)
 	}
 }
 

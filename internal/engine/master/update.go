@@ -18,7 +18,9 @@ func (m *Master) handleUpdate(sender view.MemberID, message peer.Update) {
 	}
 	network.Send(m.Network, sender, peer.Updated{LockAddress: message.LockAddress})
 	m.dropParked(sender, message.LockAddress)
-	m.retryBehindHolders(cell)
+	if m.partialCount > 0 {
+		m.retryBehindHolders(cell)
+	}
 	previousLength := m.Cells.Len()
 	if lockCell := m.prepareDowngradeOrRelease(cell, sender, message.LockAddress, message.ValueChange); lockCell != 0 {
 		if m.Table.Downgrade(lockCell, message.Mode); m.Table.HasValues() {
@@ -72,9 +74,11 @@ func (m *Master) releaseLock(cell arena.Cell, groupCopy *Copy, lockCell arena.Ce
 	if fileIndex == resource.DelegationFileIndex {
 		m.Delegator.removeDelegate(cell, groupCopy, lock)
 	}
-	if m.retryBehindHolders(cell); m.IsPartial(cell) && m.Table.ReplaceByPlaceholder(lockCell) { // a lock that the copy lacks may keep the value block
-		m.findPartial(cell).hasPlaceholders = true
-		return
+	if m.IsPartial(cell) {
+		if m.retryBehindHolders(cell); m.Table.ReplaceByPlaceholder(lockCell) { // a lock that the copy lacks may keep the value block
+			m.findPartial(cell).hasPlaceholders = true
+			return
+		}
 	}
 	if m.Table.Release(lockCell); m.Table.HasValues() {
 		m.sendMissingBackup(target)

@@ -136,7 +136,9 @@ func (t *Table) FreeMemory() {
 }
 
 // CanSubmit reports whether SubmitDeferred has work.
-func (t *Table) CanSubmit() bool { return t.held.Len() > 0 || t.canSubmitWaiters() }
+func (t *Table) CanSubmit() bool {
+	return t.records != nil && (t.held.Len() > 0 || t.canSubmitWaiters())
+}
 
 func (t *Table) canSubmitWaiters() bool {
 	return t.waiterCount > 0 && t.hasEnded && (!t.hasNewSeal || len(t.records) == t.waiterCount)
