@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -38,7 +39,9 @@ example in uninterruptible sleep; the command then fails and says what is needed
 				return err
 			}
 			eviction, err := client.Evict(ctx, node, *pid, *reason)
-			if err != nil {
+			if errors.Is(err, loftlock.ErrUnavailable) { // The daemon's message says why.
+				return errors.New(strings.TrimPrefix(err.Error(), loftlock.ErrUnavailable.Error()+": "))
+			} else if err != nil {
 				return err
 			}
 			if *isJSON {

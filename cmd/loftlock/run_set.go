@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +13,7 @@ import (
 // setFlags are the flags with which `run` locks several names.
 type setFlags struct {
 	lockrun.SetOptions
-	frames string
+	frames []string
 }
 
 func (f *setFlags) define(command *cobra.Command) {
@@ -20,7 +21,7 @@ func (f *setFlags) define(command *cobra.Command) {
 	flags.StringArrayVar(&f.ReadNames, "read", nil, "lock `PATH` in PR as part of a set, all or none; may be repeated")
 	flags.StringArrayVar(&f.WriteNames, "write", nil, "the same as --read for `PATH` in EX")
 	flags.StringArrayVar(&f.ListFiles, "from-file", nil, "add each line of `FILE` to the set, in --mode; - is standard input")
-	flags.StringVar(&f.frames, "frames", "", "replace #### in the set's names by each frame of `LIST`, such as 1001-1100,1200-1300x2")
+	flags.StringArrayVar(&f.frames, "frames", nil, "replace #### in PATH by each frame of `LIST`, such as 1001-1100,1200-1300x2; may be repeated")
 }
 
 func isSetRequested(command *cobra.Command) bool {
@@ -48,7 +49,7 @@ func (f *runFlags) parseArguments(command *cobra.Command, arguments []string) (e
 		return err
 	}
 	if options.Set = &f.members.SetOptions; command.Flags().Changed("frames") {
-		options.Set.Frames, err = lockrun.ParseFrames(f.members.frames)
+		options.Set.Frames, err = lockrun.ParseFrames(strings.Join(f.members.frames, ","))
 	}
 	return err
 }

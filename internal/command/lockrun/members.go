@@ -20,7 +20,7 @@ import (
 type SetOptions struct {
 	// Names has the mode Options.Mode, as have the lines of ListFiles. The file "-" is standard input.
 	Names, ReadNames, WriteNames, ListFiles []string
-	// Frames replace the last run of number signs in each name that has one.
+	// Frames replace the number signs in the names, but not in the lines of ListFiles.
 	Frames []int
 }
 
@@ -28,8 +28,9 @@ type SetOptions struct {
 const maxListLineLength = 4 * loftlock.MaxNameLength
 
 var (
-	framePattern   = regexp.MustCompile(`^(-?\d{1,9})(?:-(-?\d{1,9})(?:[xX](\d{1,9}))?)?$`)
-	errSetTooLarge = fmt.Errorf("the set has more than %d names", loftlock.MaxSetSize)
+	framePattern      = regexp.MustCompile(`^(-?\d{1,15})(?:-(-?\d{1,15})(?:[xX](\d{1,15}))?)?$`)
+	singleSignPattern = regexp.MustCompile(`(?s)^.*(#)(?:[^\pL\pN/][^/]*)?$`)
+	errSetTooLarge    = fmt.Errorf("the set has more than %d names", loftlock.MaxSetSize)
 )
 
 // ParseFrames returns the numbers of a list such as "1001-1100,1200,1300-1400x2".
@@ -62,15 +63,32 @@ type memberList struct {
 	hasPattern bool
 }
 
+// findPlaceholder returns the bounds of the number signs that stand for the frame in name, or zeros. A single one
+// counts only in the last component and before no letter or digit, unlike in "take#2.mov".
+func findPlaceholder(name string) (start, end int) {
+	if start = strings.LastIndex(name, "##"); start >= 0 {
+		return len(strings.TrimRight(name[:start], "#")), start + 2
+	}
+	if match := singleSignPattern.FindStringSubmatchIndex(name); match != nil {
+		return match[2], match[3]
+	}
+	return 0, 0
+}
+
 func (l *memberList) addName(name string, mode loftlock.Mode) error {
-	frames, end := l.options.Set.Frames, strings.LastIndexByte(name, '#')+1
-	if end == 0 || frames == nil {
-		return l.addMember(name, mode)
+	frames := l.options.Set.Frames
+	start, end := findPlaceholder(name)
+	if end-start > 1 && frames == nil {
+		return fmt.Errorf("%q needs --frames; to lock this very name, use --from-file", name)
+	}
+	if end-start <= 1 { // A single number sign may also be a part of the name.
+		if err := l.addMember(name, mode); err != nil || end == 0 {
+			return err
+		}
 	}
 	l.hasPattern = true
-	prefix := strings.TrimRight(name[:end], "#")
 	for _, frame := range frames {
-		if err := l.addMember(fmt.Sprintf("%s%0*d%s", prefix, end-len(prefix), frame, name[end:]), mode); err != nil {
+		if err := l.addMember(fmt.Sprintf("%s%0*d%s", name[:start], end-start, frame, name[end:]), mode); err != nil {
 			return err
 		}
 	}
@@ -105,13 +123,16 @@ func (l *memberList) addListFile(path string) (err error) {
 		case strings.TrimSpace(name) != name:
 			err = fmt.Errorf("%q starts or ends with white space: remove that, or pass the name with --read or --write", name)
 		default:
-			err = l.addName(name, l.options.Mode)
+			err = l.addMember(name, l.options.Mode)
 		}
 	}
 	if err != nil {
 		lineNumber--
 	}
-	if err = cmp.Or(err, lines.Err()); err != nil {
+	if err = cmp.Or(err, lines.Err()); errors.Is(err, bufio.ErrTooLong) {
+		err = fmt.Errorf("it has more than %d bytes", loftlock.MaxNameLength)
+	}
+	if err != nil {
 		return fmt.Errorf("--from-file %q, line %d: %w", path, lineNumber, err)
 	}
 	return nil
@@ -121,9 +142,6 @@ func listMembers(options *Options) ([]pathlock.Member, error) {
 	list, set := memberList{options: options}, options.Set
 	for index, names := range [][]string{set.Names, set.ReadNames, set.WriteNames} {
 		for _, name := range names {
-			if set.Frames == nil && strings.Contains(name, "##") {
-				return nil, fmt.Errorf("%q needs --frames; to lock this very name, use --from-file", name)
-			}
 			if err := list.addName(name, []loftlock.Mode{options.Mode, loftlock.PR, loftlock.EX}[index]); err != nil {
 				return nil, err
 			}
@@ -138,7 +156,7 @@ func listMembers(options *Options) ([]pathlock.Member, error) {
 	case len(list.members) == 0:
 		return nil, errors.New("the set is empty: expected a name from --read, --write or --from-file")
 	case set.Frames != nil && !list.hasPattern:
-		return nil, errors.New("--frames needs a name with ####")
+		return nil, errors.New("--frames needs a name with #### in --read, --write or NAME")
 	}
 	return list.members, nil
 }

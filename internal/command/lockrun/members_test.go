@@ -24,6 +24,9 @@ func TestInvalidSetIsUsageError(t *testing.T) {
 		"--from-file /dev/null":                         "the set is empty",
 		"--from-file /missing":                          "no such file",
 		"--from-file " + listPath:                       `line 3: "b " starts or ends with white space`,
+		"--from-file /dev/zero":                         "line 1: it has more than 4096 bytes",
+		"--write f.#### --frames 1-2000000000":          "more than 100000 frames",
+		"--write take#1.mov --frames 1-9":               "needs a name with ####",
 		"--write=":                                      "name",
 	} {
 		newRunJob(t, "/missing", append(strings.Fields(arguments), "--", "true")...).start().expectExit(lockrun.ExitUsage, message)
@@ -39,17 +42,21 @@ func TestRunHoldsSetThroughRestart(t *testing.T) {
 		}
 		return newRunJob(t, cluster.GetSocketPath(node), arguments...).start()
 	}
-	requireSuccess(t, os.WriteFile(directory+"/list", []byte("\uFEFF"+directory+"/listed one\r\n\r\n"+directory+"/depth.##\r\n"), 0o644))
+	requireSuccess(t, os.WriteFile(directory+"/list", []byte("\uFEFF"+directory+"/listed one\r\n\r\n"+directory+"/literal.##\r\n"), 0o644))
+	requireSuccess(t, os.WriteFile(directory+"/literal-list", []byte(directory+"/literal.##"), 0o644))
 	holder := startRun(1, "--read", "DIRECTORY/a.usd", "--write", "DIRECTORY/take#2.####.exr", "--from-file", "DIRECTORY/list",
-		"--frames", "-1,1001-1600x2", "-c", "echo $LOFTLOCK_SEQUENCE. >started; until [ -e finish ]; do sleep 0.02; done")
+		"--write", "DIRECTORY/a#/take#1.mov", "--write", "DIRECTORY/depth.#", "--frames", "-1", "--frames", "1001-1600x2",
+		"-c", "echo $LOFTLOCK_SEQUENCE. >started; until [ -e finish ]; do sleep 0.02; done")
 	holder.waitForText("started", ".")
 	requireSuccess(t, cluster.TerminateNode(1))
 	requireSuccess(t, cluster.RestartNode(clustertest.NewContext(t), 1))
 	for name, expectedCode := range map[string]int{
 		"a.usd": 0, "take#2.1599.exr": 1, "take#2.1600.exr": 0, "take#2.-001.exr": 1, "listed one": 1, "depth.1001": 1,
+		"depth.#": 1, "a#/take#1.mov": 1, "literal.1001": 0,
 	} {
 		startRun(2, "-n", "--read", "DIRECTORY/"+name, "--read", "DIRECTORY/free", "true").expectExit(expectedCode, "")
 	}
+	startRun(2, "-n", "--from-file", "DIRECTORY/literal-list", "true").expectExit(1, "")
 	startRun(2, "-w", "0.2", "-E", "9", "--exact", "--write", "other", "DIRECTORY/a.usd", "--", "true").expectExit(9, "")
 	waiter := startRun(3, "DIRECTORY/take#2.####.exr", "--frames", "1500-1700", "--", "true")
 	holder.createFile("finish")
