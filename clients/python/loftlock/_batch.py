@@ -34,7 +34,8 @@ class Batch(Request):
 
     def consume_grants(self, data: bytearray) -> None:
         """Apply and remove the leading frames of `data`, if they are grants of this batch."""
-        if self.is_abandoned or not (match := _GRANT_RUN.match(data)):
+        end = len(self.unanswered_ids) * _GRANT_FRAME.size  # Another request's grant may follow.
+        if self.is_abandoned or not (match := _GRANT_RUN.match(data, 0, end)):
             return
         grants = list(_GRANT_FRAME.iter_unpack(match[0]))
         if self.unanswered_ids.issuperset(ids := list(map(_get_id, grants))):

@@ -45,9 +45,14 @@ class Tree(NamedTuple):
 
     def get_root_name(self, mount: _Mount) -> bytes:
         """Return the name of the mount point of `mount`, without a final slash."""
-        export = mount.source.partition(b":/")[2] if mount.type in _NFS_FILE_SYSTEMS else b""
-        root = clean_path(b"/".join([b"", self.base, export, mount.root]))
-        return self.family + root.rstrip(b"/")
+        return _format_root_name(self, mount)
+
+
+@functools.lru_cache(maxsize=64)
+def _format_root_name(tree: Tree, mount: _Mount) -> bytes:
+    export = mount.source.partition(b":/")[2] if mount.type in _NFS_FILE_SYSTEMS else b""
+    root = clean_path(b"/".join([b"", tree.base, export, mount.root]))
+    return tree.family + root.rstrip(b"/")
 
 
 class Volume(NamedTuple):
@@ -90,7 +95,7 @@ class Volume(NamedTuple):
 
     def get_path_name(self, tree: Tree, path: bytes) -> bytes:
         """Return the name of the resolved `path` in one of `trees`."""
-        path_in_mount = clean_path(b"/" + path[len(self.mount.mountpoint) :])
+        path_in_mount = b"/" + path[len(self.mount.mountpoint) :].lstrip(b"/")
         name = tree.get_root_name(self.mount) + path_in_mount.rstrip(b"/")
         return name + b"/" if name == tree.family else name
 
