@@ -51,6 +51,8 @@ type enforcer struct {
 	*fileSystem
 	// interruptions has the error of each thread whose wait has failed, for its repeated request.
 	interruptions sync.Map
+	// retryLinks has the *retryLink of each node ID that Lookup has reported for a missing name.
+	retryLinks sync.Map
 }
 
 // accessCall is one request that an enforced lock may hold back.
@@ -271,39 +273,6 @@ func (c *accessCall) run(handle *uint64, operation func() fuse.Status) fuse.Stat
 		call.finish()
 	}
 	return status
-}
-
-// Lookup implements fuse.RawFileSystem. A missing name waits for an exclusive lock, whose holder may be replacing it.
-func (e *enforcer) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	c := e.newCall(cancel, header, false).addChangedName(header.NodeId, name)
-	if hold := e.accessLocks.HoldCached(c.access); hold != nil {
-		defer hold.Release()
-		return e.fileSystem.Lookup(cancel, header, name, out)
-	}
-	isMissing := func(status fuse.Status) bool { return status == fuse.ENOENT || status.Ok() && out.NodeId == 0 }
-	status := e.fileSystem.Lookup(cancel, header, name, out)
-	if !isMissing(status) || c.isExempt() {
-		return status
-	}
-	if err := c.takeInterruption(); err != nil {
-		return toStatus(err)
-	}
-	call := e.calls.getCall(header.Pid)
-	state := call.getState()
-	if len(state.restart.names) > 0 || state.wasStale || mayCreateName(header.Pid) { // A change waits in its own request.
-		return status
-	}
-	c.access.PassesWaiters = true
-	hold, err := c.tryHold()
-	if conflict, isConflict := errors.AsType[*accesslock.ConflictError](err); isConflict {
-		err = c.restartAndWait(call, conflict)
-	}
-	if err != nil {
-		return toStatus(err)
-	}
-	defer hold.Release()
-	*out = fuse.EntryOut{} // An enforced lock may have ended since.
-	return e.fileSystem.Lookup(cancel, header, name, out)
 }
 
 // Open implements fuse.RawFileSystem.
