@@ -15,6 +15,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
 )
 
@@ -26,6 +27,8 @@ const (
 	// A mount caches one access lock for every filesPerAccessLock of its files, within these limits.
 	filesPerAccessLock                     = 8
 	minAccessLockCount, maxAccessLockCount = 64, 1 << 15
+	// slowRestartTimeout is the time that a restarted change has to reach its wait. A later one may fail with EBUSY.
+	slowRestartTimeout = 5 * time.Second
 	// terminationSignals end the wait for an enforced lock even if they have a handler. Programs expect no EINTR from others.
 	terminationSignals = 1<<(unix.SIGHUP-1) | 1<<(unix.SIGINT-1) | 1<<(unix.SIGQUIT-1) | 1<<(unix.SIGTERM-1) | 1<<(unix.SIGKILL-1)
 )
@@ -235,6 +238,7 @@ func (c *accessCall) restartAndWait(call *systemCall, conflict *accesslock.Confl
 	for _, locked := range c.lockedNodes {
 		if locked.isDirectory() {
 			c.entries.expectRestart(locked)
+			locked.names.restartDeadline.Store(int64(boottime.Now() + slowRestartTimeout))
 		}
 	}
 	return call.startRestart(restart{names: c.names, prepare: func(from caller) {

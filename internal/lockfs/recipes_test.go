@@ -84,7 +84,7 @@ func testPublishRecipe(f *fixture) {
 	for _, stop := range stopReaders {
 		stop()
 	}
-	publisher.runLine(`cmp b/1 frame && cmp b/1 overwritten && diff -r b shot && [ "$(ls -A | xargs)" = "a b frame overwritten shot" ]`)
+	publisher.runLine(`cmp b/1 frame && cmp b/1 overwritten && diff -r b shot && [ "$(ls -A | tr -d 0-9 | xargs)" = "a b frame overwritten shot shot. shot. shot." ]`)
 }
 
 func testArchiveRecipe(f *fixture) {
