@@ -56,23 +56,38 @@ func (e *enforcer) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name st
 		defer hold.Release()
 		return e.fileSystem.Lookup(cancel, header, name, out)
 	}
-	status := e.fileSystem.Lookup(cancel, header, name, out)
-	if isMissing := status == fuse.ENOENT || status.Ok() && out.NodeId == 0; !isMissing || c.isExempt() || !followsLinks(header.Pid) {
+	lookUp := func() (status fuse.Status, isMissing bool) {
+		status = e.fileSystem.Lookup(cancel, header, name, out)
+		return status, status == fuse.ENOENT || status.Ok() && out.NodeId == 0
+	}
+	if status, isMissing := lookUp(); !isMissing || c.isExempt() {
 		return status
+	}
+	// The kernel does not cache ENOENT. A missing name that it had cached for the holder would not make others wait.
+	mayWait := followsLinks(header.Pid)
+	if !mayWait && mayCreateName(header.Pid) { // A change waits in its own request.
+		return fuse.ENOENT
 	}
 	c.access.PassesWaiters, *out = true, fuse.EntryOut{}
 	hold, err := c.tryHold()
-	if conflict, isConflict := errors.AsType[*accesslock.ConflictError](err); isConflict {
+	switch conflict, isConflict := errors.AsType[*accesslock.ConflictError](err); {
+	case isConflict && mayWait:
 		return e.withNode(header.NodeId, func(parent *node) error {
 			e.reportRetryLink(header.Caller, parent, out)
 			e.retryLinks.Store(out.NodeId, &retryLink{c, conflict})
 			return nil
 		})
-	} else if err != nil {
+	case isConflict:
+		return fuse.ENOENT
+	case err != nil:
 		return toStatus(err)
 	}
 	defer hold.Release()
-	return e.fileSystem.Lookup(cancel, header, name, out) // An enforced lock may have ended since the first.
+	status, isMissing := lookUp() // An enforced lock may have ended since the first.
+	if isMissing && hold.IsWithinJob() {
+		return fuse.ENOENT
+	}
+	return status
 }
 
 // Readlink implements fuse.RawFileSystem.

@@ -125,7 +125,7 @@ func testEnforcedPublish(f *fixture) {
 		{"missing", "publish/missing", "printf ne > missing", "printf w >> missing"},
 		{"new/deep", "publish/new/deep", "mkdir new; printf ne > new/deep", "printf w >> new/deep"},
 		{"replaced", "publish/replaced", "printf ne > replaced", "printf new > temporary; mv temporary replaced"},
-		{"removed", "publish/removed", "rm removed", "printf new > removed"},
+		{"removed", "publish/removed", "rm removed; ! test -e removed", "printf new > removed"},
 		{"linked", "links/link", "printf ne > linked", "printf w >> linked"},
 	} {
 		_, _ = os.ReadFile(f.mounts[1].getPath(test.readName)) // The mount then has cached locks.

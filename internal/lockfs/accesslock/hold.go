@@ -353,6 +353,12 @@ func (h *Hold) endCall() {
 	}
 }
 
+// IsWithinJob reports whether the caller's job has, or has had, an enforced lock on the file.
+func (h *Hold) IsWithinJob() bool {
+	isNested := func(cached *cachedLock) bool { return cached.key.Kind == nestedKind }
+	return slices.ContainsFunc(h.directories, isNested) || slices.ContainsFunc(h.files, isNested)
+}
+
 // Release ends a Hold that is not kept for a handle.
 func (h *Hold) Release() {
 	h.endCall()
