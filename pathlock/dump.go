@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
@@ -28,7 +29,7 @@ func (r *Resolution) GetLocks(
 	return merged, err
 }
 
-// GetWholeFileLocks returns the holders and waiters of all names as those of one lock.
+// GetWholeFileLocks returns the holders and waiters of all names as those of one lock, and the holders of the trees above it.
 // The master is that of the primary name.
 func (r *Resolution) GetWholeFileLocks(
 	ctx context.Context, client *loftlock.Client, kind loftlock.Kind,
@@ -52,7 +53,41 @@ func (r *Resolution) GetWholeFileLocks(
 		}
 		mergeEntries(&merged, dump)
 	}
+	merged.Granted = append(merged.Granted, r.listTreeHolders(ctx, client)...)
 	return merged, nil
+}
+
+// treeProbeTimeout bounds the delay of a listing by a silent master or a suspension.
+const treeProbeTimeout = time.Second
+
+// listTreeHolders returns the holders of the tree locks above the path, in PR or EX. It dumps only the names on which a
+// try-lock fails, since the others can have a holder on every node.
+func (r *Resolution) listTreeHolders(ctx context.Context, client *loftlock.Client) (holders []loftlock.LockEntry) {
+	ctx, cancel := context.WithTimeout(ctx, treeProbeTimeout)
+	defer cancel()
+	for _, name := range r.listTreeNames(false) {
+		target := loftlock.Resource{Lockspace: r.volume.lockspace, Name: name, Kind: guardKind}
+		probe, err := client.TryLock(ctx, target, loftlock.PR, loftlock.IgnoreWaiters())
+		if err == nil {
+			_ = probe.Unlock(ctx) // It is released in any case.
+		}
+		if !errors.Is(err, loftlock.ErrWouldBlock) {
+			continue
+		}
+		dump, _ := client.GetLocks(ctx, target) // The path's own holders are still worth a report.
+		for _, holder := range dump.Granted {
+			if !holder.Mode.ConflictsWith(loftlock.PR) {
+				continue
+			}
+			if holder.Mode == loftlock.CW {
+				holder.Mode = loftlock.PR
+			}
+			if !slices.ContainsFunc(holders, func(other loftlock.LockEntry) bool { return other.Node == holder.Node && other.PID == holder.PID }) {
+				holders = append(holders, holder)
+			}
+		}
+	}
+	return holders
 }
 
 func (r *Resolution) appendRangeLocks(

@@ -22,10 +22,27 @@ const (
 	guardKind = loftlock.Open
 	// nestedKind is held in place of guardKind by the job of the guard's holder. The next holder waits for it.
 	nestedKind = loftlock.Meta
+	// anchorKind is held in CR by a lock with a scope, at and above its directory. Only a mount's queries use it.
+	anchorKind = loftlock.Write
 )
 
 // recheckInterval bounds a wait for an intention whose holders are not all known.
 const recheckInterval = time.Second
+
+// listTreeNames returns the tree names of the directories above the path, and if includesPath also its own.
+func (r *Resolution) listTreeNames(includesPath bool) (treeNames []string) {
+	for index, names := range r.volume.trees {
+		name := resource.FormatTreeName(r.pathNames[index].Name)
+		for end := len(resource.FormatTreeName(names.family)); end < len(name) && end <= loftlock.MaxNameLength; {
+			treeNames = append(treeNames, name[:end])
+			end += 1 + strings.IndexByte(name[end+1:]+"/", '/')
+		}
+		if includesPath {
+			treeNames = append(treeNames, name)
+		}
+	}
+	return treeNames
+}
 
 // listIntentions returns the intention locks for a lock on the path in mode, and those that keep its symbolic links from being replaced.
 func (r *Resolution) listIntentions(mode loftlock.Mode) (intentions []loftlock.SetMember) {
@@ -36,13 +53,8 @@ func (r *Resolution) listIntentions(mode loftlock.Mode) (intentions []loftlock.S
 	if mode.Covers(loftlock.CW) {
 		intention.Mode = loftlock.PR
 	}
-	for _, names := range r.volume.trees {
-		name := resource.FormatTreeName(r.volume.getPathName(names, r.Path))
-		for end := len(resource.FormatTreeName(names.family)); end < len(name) && end <= loftlock.MaxNameLength; {
-			intention.Resource.Name = name[:end]
-			intentions = append(intentions, intention)
-			end += 1 + strings.IndexByte(name[end+1:]+"/", '/')
-		}
+	for _, intention.Resource.Name = range r.listTreeNames(false) {
+		intentions = append(intentions, intention)
 	}
 	for _, link := range r.symlinks {
 		intention.Resource.Name, intention.Mode = resource.FormatLinkName(link.number), loftlock.PR

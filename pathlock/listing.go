@@ -60,7 +60,8 @@ func (c *listingCache) isUnlisted(listing *directoryListing, directory, leaf str
 }
 
 func (c *listingCache) readEntries(directoryPath string) map[string]bool {
-	directory, err := os.OpenFile(directoryPath, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	// With O_APPEND, a mount fails instead of waiting for an enforced lock.
+	directory, err := os.OpenFile(directoryPath, os.O_RDONLY|syscall.O_DIRECTORY|os.O_APPEND, 0)
 	if err != nil {
 		return nil
 	}

@@ -27,6 +27,22 @@ type Scope struct {
 // ErrNotEnforceable is wrapped by the error for a path that cannot have an enforced lock.
 var ErrNotEnforceable = errors.New("cannot enforce the lock")
 
+// ObstacleError says which lock below a tree, or of a mount's user, has kept a lock with a scope from being granted.
+type ObstacleError struct {
+	// Obstacle is the request that was not granted.
+	Obstacle loftlock.SetMember
+	Err      error
+}
+
+func (e *ObstacleError) Error() string {
+	if strings.HasPrefix(e.Obstacle.Resource.Name, resource.TreePrefix) {
+		return fmt.Sprintf("a path below the directory is locked (name %q): %v", e.Obstacle.Resource.Name, e.Err)
+	}
+	return fmt.Sprintf("a program uses the path through a mount (name %q): %v", e.Obstacle.Resource.Name, e.Err)
+}
+
+func (e *ObstacleError) Unwrap() error { return e.Err }
+
 // A job below a tree may need a further lock or file before it can finish. So the tree lock waits in attempts, and
 // holds nothing between two of them.
 const (
@@ -49,7 +65,7 @@ func AcquireScope(
 	if scope == (Scope{}) {
 		return Acquire(ctx, client, file, kind, mode, options...)
 	}
-	request := scopeRequest{client: client, scope: scope, mayWait: !session.HasNoWait(options), members: []Member{{file, kind, mode}}}
+	request := scopeRequest{client: client, scope: scope, options: options, members: []Member{{file, kind, mode}}}
 	guards, err := request.acquire(ctx, func() (func(context.Context) error, error) {
 		lock, err = Acquire(ctx, client, file, kind, mode, options...)
 		return lock.Unlock, err
@@ -70,8 +86,10 @@ func AcquireScope(
 type guardPhase int
 
 const (
+	// anchorPhase keeps other jobs from renaming the directories above the path on a mount.
+	anchorPhase guardPhase = iota
 	// treePhase and accessPhase have the guards, and summaryPhase makes the mounts lock a directory's entries one by one.
-	treePhase guardPhase = iota
+	treePhase
 	summaryPhase
 	accessPhase
 	// barrierPhase has the locks that are released at once. They wait for open files, and for what earlier jobs have left.
@@ -96,6 +114,12 @@ func (p *guardPlan) addPath(r *Resolution, scope Scope, mode loftlock.Mode) erro
 	if scope.Tree {
 		for _, name := range r.pathNames {
 			p.addGuard(treePhase, Name{Lockspace: lockspace, Name: resource.FormatTreeName(name.Name)}, mode)
+		}
+	}
+	if r.IsOnMount() {
+		for _, name := range r.listTreeNames(scope.Tree) {
+			anchor := loftlock.Resource{Lockspace: lockspace, Name: name, Kind: anchorKind}
+			p[anchorPhase] = append(p[anchorPhase], loftlock.SetMember{Resource: anchor, Mode: loftlock.CR})
 		}
 	}
 	if !scope.Enforce {
@@ -165,7 +189,7 @@ func (g *guardSet) release() []*loftlock.Lock {
 type scopeRequest struct {
 	client  *loftlock.Client
 	scope   Scope
-	mayWait bool
+	options []loftlock.Option
 	members []Member
 }
 
@@ -194,12 +218,14 @@ func (s *scopeRequest) acquire(ctx context.Context, acquireNames func() (unlock 
 		switch {
 		case errors.Is(err, errPlanChanged):
 			continue
-		case obstacle == nil || ctx.Err() != nil:
+		case obstacle == nil:
 			return nil, err
-		case !s.mayWait:
-			return nil, fmt.Errorf("name %q: %w", obstacle.Resource.Name, loftlock.ErrWouldBlock)
+		case session.HasNoWait(s.options):
+			return nil, &ObstacleError{*obstacle, cmp.Or(ctx.Err(), loftlock.ErrWouldBlock)}
 		}
-		s.pauseForObstacle(ctx, *obstacle, timeout/pauseDivisor)
+		if s.pauseForObstacle(ctx, *obstacle, timeout/pauseDivisor); ctx.Err() != nil {
+			return nil, &ObstacleError{*obstacle, ctx.Err()}
+		}
 		timeout = min(2*timeout, maxAttemptTimeout)
 	}
 }
@@ -212,6 +238,8 @@ func (s *scopeRequest) createPlan(ctx context.Context) (guardPlan, error) {
 	var plan guardPlan
 	err = callStorage(ctx, func() error { // It may outlast ctx.
 		cache, checkedMounts := newDirectoryCache(newListingCache(len(s.members))), map[string]bool{}
+		// The paths of the members in PR, and the resolutions of those in EX.
+		sharedPaths, writers := map[string]string{}, []*Resolution(nil)
 		for index, member := range request.members {
 			r, err := request.resolveFile(ctx, cache, index, nil)
 			if err != nil {
@@ -226,13 +254,31 @@ func (s *scopeRequest) createPlan(ctx context.Context) (guardPlan, error) {
 			if err := plan.addPath(r, s.scope, member.Mode); err != nil {
 				return err
 			}
+			if s.scope.Tree && member.Mode == loftlock.PR {
+				sharedPaths[resource.FormatTreeName(r.pathNames[0].Name)] = r.Path
+			} else if s.scope.Tree {
+				writers = append(writers, r)
+			}
 		}
-		return nil
+		return checkNestedTrees(sharedPaths, writers)
 	})
 	if err != nil {
 		return guardPlan{}, err
 	}
 	return plan, nil
+}
+
+// checkNestedTrees refuses a set with a writer below one of its shared trees, whose paths sharedPaths has by tree name.
+func checkNestedTrees(sharedPaths map[string]string, writers []*Resolution) error {
+	for _, writer := range writers {
+		for _, name := range writer.listTreeNames(false) {
+			if sharedPath, isShared := sharedPaths[name]; isShared {
+				return fmt.Errorf("%w: %q is exclusive, and below the shared tree %q: lock that tree exclusively, or only its other directories",
+					loftlock.ErrInvalid, writer.Path, sharedPath)
+			}
+		}
+	}
+	return nil
 }
 
 // errPlanChanged ends an attempt during which a file was created, replaced or removed.
@@ -248,11 +294,11 @@ func (s *scopeRequest) runAttempt(ctx context.Context, guards *guardSet, timeout
 	if err != nil {
 		return nil, err
 	}
-	if !s.mayWait {
+	if session.HasNoWait(s.options) {
 		timeout = idleReleaseTimeout
 	}
 	for phase, members := range requested {
-		isTry := !s.mayWait && (!s.scope.Enforce || guardPhase(phase) == treePhase)
+		isTry := session.HasNoWait(s.options) && (!s.scope.Enforce || guardPhase(phase) == treePhase)
 		// Each batch has its own timeout, so that a large set is not taken for a blocked one.
 		for batch := range slices.Chunk(members, guardBatchSize) {
 			locks, obstacle, err := s.lockBatch(ctx, batch, isTry, timeout)
@@ -288,11 +334,11 @@ func (s *scopeRequest) lockBatch(
 	ctx context.Context, members []loftlock.SetMember, isTry bool, timeout time.Duration,
 ) (locks *loftlock.LockSet, obstacle *loftlock.SetMember, err error) {
 	if isTry {
-		locks, err = s.client.LockAll(ctx, members, loftlock.NoWait())
+		locks, err = s.client.LockAll(ctx, members, session.SelectLabels(s.options), loftlock.NoWait())
 	} else {
 		limited, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		locks, err = s.client.LockAll(limited, members)
+		locks, err = s.client.LockAll(limited, members, session.SelectLabels(s.options))
 	}
 	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, loftlock.ErrWouldBlock) {
 		obstacle = &members[0]

@@ -38,6 +38,10 @@ type Set struct {
 // LockAll is [Acquire] for 1 to [loftlock.MaxSetSize] files, all or none, with the guarantees of [loftlock.Client.LockAll].
 // Several members may be one file. The error of a member is a [*loftlock.SetError] with its index.
 func LockAll(ctx context.Context, client *loftlock.Client, members []Member, options ...loftlock.Option) (*Set, error) {
+	return lockMembers(ctx, client, members, false, options)
+}
+
+func lockMembers(ctx context.Context, client *loftlock.Client, members []Member, isTree bool, options []loftlock.Option) (*Set, error) {
 	if err := session.CheckSetSize(len(members)); err != nil {
 		return nil, err
 	}
@@ -45,6 +49,7 @@ func LockAll(ctx context.Context, client *loftlock.Client, members []Member, opt
 	if err != nil {
 		return nil, err
 	}
+	request.isTree = isTree
 	if err = request.acquireNames(ctx); err != nil {
 		request.intentions.abandon()
 		request.names.Abandon(ctx)
@@ -60,9 +65,9 @@ func LockAllScope(ctx context.Context, client *loftlock.Client, members []Member
 	if scope == (Scope{}) || session.CheckSetSize(len(members)) != nil {
 		return LockAll(ctx, client, members, options...)
 	}
-	request := scopeRequest{client: client, scope: scope, mayWait: !session.HasNoWait(options), members: members}
+	request := scopeRequest{client: client, scope: scope, options: options, members: members}
 	guards, err := request.acquire(ctx, func() (func(context.Context) error, error) {
-		set, err = LockAll(ctx, client, members, options...)
+		set, err = lockMembers(ctx, client, members, scope.Tree, options)
 		return set.Unlock, err
 	})
 	if err != nil {

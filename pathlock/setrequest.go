@@ -48,6 +48,8 @@ type setRequest struct {
 	bootID     string
 	names      session.Set
 	intentions *intentionSet
+	// isTree says that the guards of the members follow.
+	isTree bool
 	// These are indexed like members. searched is the file at the last search for hard links.
 	files    []*Lock
 	links    []lockedLinks
@@ -196,12 +198,21 @@ func (s *setRequest) searchLinks(ctx context.Context, indexes []int, resolutions
 func (s *setRequest) lockIntentions(ctx context.Context) (err error) {
 	var needed []loftlock.SetMember
 	owners := map[loftlock.SetMember]int{}
+	// The guard of an exclusive member stands for the intentions of the members below it, and would wait for them.
+	guardedNames := map[string]bool{}
+	for index, file := range s.files {
+		if s.isTree && s.members[index].Mode == loftlock.EX {
+			for _, name := range file.resolution.pathNames {
+				guardedNames[resource.FormatTreeName(name.Name)] = true
+			}
+		}
+	}
 	for index, file := range s.files {
 		if index > 0 && s.members[index-1].Mode == s.members[index].Mode && file.resolution.sharesIntentions(s.files[index-1].resolution) {
 			continue
 		}
 		for _, intention := range file.resolution.listIntentions(s.members[index].Mode) {
-			if _, isKnown := owners[intention]; !isKnown {
+			if _, isKnown := owners[intention]; !isKnown && !guardedNames[intention.Resource.Name] {
 				needed, owners[intention] = append(needed, intention), index
 			}
 		}

@@ -29,6 +29,8 @@ func TestTreeLocks(t *testing.T) {
 		"NoStarvation":               testTreeIsNotStarved,
 		"OwnClient":                  testTreeAdmitsOwnClient,
 		"Descendants":                testTreeAdmitsDescendants,
+		"NestedMembers":              testTreeSetWithNestedMembers,
+		"Reports":                    testTreeHoldersAreReported,
 		"Refusals":                   testScopeRefusals,
 	} {
 		t.Run(name, func(t *testing.T) { test(newFixture(t, cluster)) })
@@ -239,4 +241,24 @@ func testScopeRefusals(f *fixture) {
 	if _, err := f.acquire(f.second, pathRequest{"b", loftlock.PW, true}); !errors.Is(err, loftlock.ErrInvalid) {
 		f.Errorf("a tree lock in PW returned %v", err)
 	}
+}
+
+func testTreeSetWithNestedMembers(f *fixture) {
+	f.runShell(`"$0" run -n --tree --write a --write a/v2 -- "$0" run -n a/v2/frame true
+		"$0" run -n --tree --write a --read a/v2 -- "$0" run -n -s a/v2/frame true
+		"$0" run -n --tree --read a --read a/v2 -- true
+		"$0" run --tree --read a --write a/v2 -- true 2>&1 | grep 'below the shared tree'`)
+}
+
+func testTreeHoldersAreReported(f *fixture) {
+	tree := f.hold(f.first, pathRequest{"a", loftlock.PR, true})
+	resolution, err := pathlock.Resolve(f.ctx, loftlock.File{Path: "a/v2/frame"})
+	f.requireSuccess(err)
+	clustertest.WaitUntil(f, "the listing has the tree's holder", func() bool { // Its search has a short timeout.
+		dump, err := resolution.GetLocks(f.ctx, f.second, loftlock.Write)
+		return err == nil && len(dump.Granted) == 1 && dump.Granted[0].Mode == loftlock.PR && int(dump.Granted[0].PID) == os.Getpid()
+	})
+	f.requireSuccess(tree.Unlock(f.ctx))
+	f.hold(f.first, pathRequest{"a/v2/frame", loftlock.PR, false})
+	f.runShell(`"$0" run -n --verbose --tree a true 2>&1 | grep 'a path below the directory is locked'`)
 }

@@ -64,8 +64,9 @@ type accessCall struct {
 	from   caller
 	access accesslock.Access
 	// names identify the request in a restart, and lockedNodes are locked by the kernel until the reply.
-	names       []entryName
-	lockedNodes []*node
+	names         []entryName
+	lockedNodes   []*node
+	isNonblocking bool
 }
 
 func (e *enforcer) newCall(cancel <-chan struct{}, header *fuse.InHeader, isWrite bool) *accessCall {
@@ -208,6 +209,8 @@ func (c *accessCall) acquireHold() (*accesslock.Hold, error) {
 	conflict, isConflict := errors.AsType[*accesslock.ConflictError](err)
 	if !isConflict {
 		return hold, err
+	} else if c.isNonblocking {
+		return nil, unix.EWOULDBLOCK
 	}
 	call := c.calls.getCall(c.from.threadID)
 	if !call.getState().canRestart(c.names...) {
@@ -288,6 +291,8 @@ func (e *enforcer) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenO
 // OpenDir implements fuse.RawFileSystem.
 func (e *enforcer) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	call := e.newCall(cancel, &in.InHeader, false).addNode(in.NodeId)
+	// A path lock that lists a directory must not wait here. It cannot use O_NONBLOCK, which opendir(3) always sets.
+	call.isNonblocking = in.Flags&unix.O_APPEND != 0
 	return call.run(&out.Fh, func() fuse.Status { return e.fileSystem.OpenDir(cancel, in, out) })
 }
 
@@ -343,7 +348,13 @@ func (e *enforcer) Symlink(cancel <-chan struct{}, header *fuse.InHeader, conten
 
 // Link implements fuse.RawFileSystem.
 func (e *enforcer) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	return e.changeName(cancel, &in.InHeader, name, func() fuse.Status { return e.fileSystem.Link(cancel, in, name, out) })
+	// The new name would make the file readable, so the call is also a reader of the old one.
+	reader := e.newCall(cancel, &in.InHeader, false).addNode(in.Oldnodeid)
+	writer := e.newCall(cancel, &in.InHeader, true).addChangedName(in.NodeId, name)
+	reader.names, reader.lockedNodes = writer.names, writer.lockedNodes
+	return reader.run(nil, func() fuse.Status {
+		return writer.run(nil, func() fuse.Status { return e.fileSystem.Link(cancel, in, name, out) })
+	})
 }
 
 // Unlink implements fuse.RawFileSystem.

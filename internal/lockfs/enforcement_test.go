@@ -114,6 +114,7 @@ func TestEnforcedLocks(t *testing.T) {
 		"Publish": testEnforcedPublish, "WaitsForOpenFile": testEnforcedLockWaitsForOpenFile, "Shared": testSharedEnforcedLock,
 		"TreeChanges": testEnforcedTreeHoldsBackChanges, "ReplacedTree": testEnforcedTreeIsReplaced, "Signals": testSignalsEndEnforcedWait,
 		"Descendants": testEnforcedLockAdmitsDescendants, "OutlastingFile": testFileOutlastsItsEnforcedLock, "Set": testEnforcedSet,
+		"NewLink": testLinkWaitsForEnforcedFile, "RenamedAncestor": testAncestorOfEnforcedLockKeepsItsName,
 		"Refusals": testEnforcementRefusals,
 	})
 }
@@ -212,6 +213,7 @@ func testEnforcedTreeIsReplaced(f *fixture) {
 	between := f.startRead(f.mounts[0].getPath("replaced/frame"))
 	f.waitForAccessWaiters(2)
 	job.runLine("mkdir replaced; printf ne > replaced/frame")
+	f.startJob(2).runLine("$L run -n --verbose --write 'replaced/####' --frames 1-100 -- true 2>&1 | grep 'failed to get lock'")
 	late := f.startRead(f.mounts[2].getPath("replaced/frame"))
 	f.waitForAccessWaiters(3)
 	job.runLine("printf w >> replaced/frame")
@@ -281,12 +283,38 @@ func testEnforcedSet(f *fixture) {
 	f.runScript(`cd "$1"; mkdir set; printf old > set/frame.0400`)
 	job := f.startJob(1, "--enforce", "--write", "set/frame.####", "--frames", "1-300", "--")
 	job.runLine("printf ne > set/frame.0299")
+	f.startJob(2).runLine("$L run -n -E9 set/frame.0001 true; [ $? = 9 ]") // Its lookup of a missing name does not wait.
 	read := f.startRead(f.mounts[1].getPath("set/frame.0299"))
 	f.waitForAccessWaiters(1)
 	f.expectContent(f.mounts[1].getPath("set/frame.0400"), "old")
 	job.runLine("printf w >> set/frame.0299")
 	job.finish()
 	f.waitForResults(read)
+}
+
+func testLinkWaitsForEnforcedFile(f *fixture) {
+	f.runScript(`cd "$1"; mkdir link`)
+	job := f.startJob(1, "--enforce", "link/frame")
+	job.runLine("printf ne > link/frame")
+	read := f.startJob(2).startLine("ln link/frame link/other && grep new link/other")
+	f.waitForAccessWaiters(1)
+	job.runLine("printf w >> link/frame")
+	job.finish()
+	f.waitForResults(read)
+	f.startJob(1).runLine("$L run -s --enforce link/frame ln link/frame link/third")
+}
+
+func testAncestorOfEnforcedLockKeepsItsName(f *fixture) {
+	f.runScript(`cd "$1"; mkdir -p ancestor/shot`)
+	outsider := f.startJob(2)
+	outsider.runLine(isBusy)
+	for _, arguments := range [][]string{{"--enforce", "ancestor/shot/frame"}, {"--tree", "ancestor/shot"}} {
+		job := f.startJob(1, arguments...)
+		job.runLine("mv ancestor moved && mv moved ancestor")
+		outsider.runLine("is_busy mv ancestor moved && is_busy mv ancestor/shot ancestor/moved")
+		job.finish()
+	}
+	outsider.runLine("mv ancestor moved")
 }
 
 func testEnforcementRefusals(f *fixture) {

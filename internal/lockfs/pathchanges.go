@@ -270,6 +270,17 @@ func (c *pathChange) checkSymlinkArrival(m move, arriving []loftlock.LockEntry) 
 
 // checkDirectoryMove compares the locks below the two paths.
 func (c *pathChange) checkDirectoryMove(m move) error {
+	var anchors []loftlock.Resource
+	for _, pathName := range c.getPathNames(m.source) {
+		anchors = append(anchors, c.getResource(resource.FormatTreeName(pathName), loftlock.Write))
+	}
+	// A tree lock or an enforced lock would lose its files, or its path.
+	holders, err := c.listPathHolders(anchors...)
+	if err != nil {
+		return err
+	} else if slices.ContainsFunc(slices.Concat(holders...), func(holder loftlock.LockEntry) bool { return !c.isOwn(holder) }) {
+		return unix.EBUSY
+	}
 	leaving, err := c.listHoldersBelow(m.source)
 	if err != nil || len(leaving) == 0 {
 		return err

@@ -208,6 +208,11 @@ class Hold:
             return False
         return True
 
+    def describe_conflict(self, error: Timeout, member: Member) -> None:
+        """Make `error` name the holders that conflict with `member`."""
+        name, modes = ResourceName(member.lockspace, member.name), {member.kind: member.mode}
+        error._blockers = functools.partial(_find_blockers, self.connection, name, modes)
+
     def wait_for_batch(self, batch: Request) -> Steps[None]:
         """Wait for the answers to try-locks."""
         while True:

@@ -126,7 +126,12 @@ class Intentions:
                 yield from hold.sleep(error.retry_after)
             else:
                 key, mode = self._requested[failed_id - self._batch.ids.start]
-                yield from self._acquire_member(hold, Member(key[2], key[1], GUARD_KIND, mode))
+                member = Member(key[2], key[1], GUARD_KIND, mode)
+                try:
+                    yield from self._acquire_member(hold, member)
+                except Timeout as timeout:
+                    hold.describe_conflict(timeout, member)
+                    raise
                 self._resolved.add((key, mode))
             self.send_requests()
 

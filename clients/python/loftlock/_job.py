@@ -7,7 +7,7 @@ from typing import Any, NamedTuple, Protocol
 
 from ._client import create_locks_command, request_admin
 from ._connection import Connection
-from ._errors import DeadlockError, UnavailableError
+from ._errors import DeadlockError, Timeout, UnavailableError
 from ._nameset import NameSet
 from ._path import Resolution
 from ._request import Request
@@ -43,6 +43,9 @@ class Requester(Protocol):
 
     def sleep(self, duration: float) -> Steps[None]:
         """Wait for `duration` seconds."""
+
+    def describe_conflict(self, error: Timeout, member: Member) -> None:
+        """Make `error` name the holders that conflict with `member`."""
 
     def wait_for_batch(self, batch: Request) -> Steps[None]:
         """Wait for the answers to try-locks."""

@@ -158,8 +158,15 @@ class _Directory:
         self._missing_count += 1
         if self._missing_count != _MISSING_COUNT or not self._is_remote:
             return
-        with suppress_system_errors(), os.scandir(self.prefix) as entries:
-            names = [entry.name.lower() for entry in itertools.islice(entries, self._budget[0])]
+        with suppress_system_errors():
+            # With O_APPEND, a mount fails instead of waiting for an enforced lock.
+            descriptor = os.open(self.prefix, os.O_RDONLY | os.O_DIRECTORY | os.O_APPEND)
+            try:
+                with os.scandir(descriptor) as entries:
+                    listed = itertools.islice(entries, self._budget[0])
+                    names = [os.fsencode(entry.name).lower() for entry in listed]
+            finally:
+                os.close(descriptor)
             self._budget[0] -= len(names)
             if self._budget[0]:
                 self._entries = set(names)

@@ -23,7 +23,7 @@ from ._errors import (
     Timeout,
 )
 from ._hold import Hold
-from ._intention import GUARD_KIND, NESTED_KIND, format_tree_name
+from ._intention import GUARD_KIND, NESTED_KIND, format_tree_name, list_intentions
 from ._interrupts import reraise_interrupt
 from ._job import Member, find_job_lockspace
 from ._nameset import Key, NameSet, join_modes
@@ -42,10 +42,11 @@ _IDLE_RELEASE_TIMEOUT = 1.0
 # The access name of a file's directory entry, on a mount that enforces locks.
 _ACCESS_ATTRIBUTE = "system.loftlock.access"
 
-# The phases of an attempt. The summary makes the mounts lock a directory's entries one by one. The
-# last two are released at once. They wait for what earlier jobs have left, and for open files.
-_TREE, _SUMMARY, _ACCESS, _NESTED, _OPEN = range(5)
-_KINDS = (GUARD_KIND, Kind.WRITE, GUARD_KIND, NESTED_KIND, Kind.OPEN)
+# The phases of an attempt. The anchors keep other jobs from renaming the directories on a mount.
+# The summary makes the mounts lock a directory's entries one by one. The last two are released at
+# once. They wait for what earlier jobs have left, and for open files.
+_ANCHOR, _TREE, _SUMMARY, _ACCESS, _NESTED, _OPEN = range(6)
+_KINDS = (Kind.WRITE, GUARD_KIND, Kind.WRITE, GUARD_KIND, NESTED_KIND, Kind.OPEN)
 
 _Plan = list[list[tuple[Key, Mode]]]  # by phase
 
@@ -61,12 +62,24 @@ def check_scope(files: list[tuple[bytes, Mode]]) -> None:
 def _create_plan(files: list[tuple[bytes, Mode]], options: LockOptions, boot_id: bytes) -> _Plan:
     plan: _Plan = [[] for _ in _KINDS]
     checked_mountpoints = set()
+    shared_paths: dict[bytes, bytes] = {}  # of the members in PR, by tree name
+    writer_paths: dict[bytes, bytes] = {}  # of a member in EX, by each tree name above it
     for path, mode in files:
         resolution = resolve_path(path, options.encoded_lockspace, boot_id, False)
         assert resolution
         members = []
         if options.tree:
             members += [(_TREE, format_tree_name(name.name)) for name in resolution.path_names]
+        own_names = [name for _, name in members]
+        names_above = [key[1] for key, _ in list_intentions(resolution, mode)]
+        names_above = [name for name in names_above if name.startswith(b"//tree/")]
+        if mode == Mode.PR:
+            shared_paths.update(dict.fromkeys(own_names, resolution.path))
+        else:
+            writer_paths.update(dict.fromkeys(names_above, resolution.path))
+        if resolution.volume.loftlock_mountpoint:
+            lockspace = resolution.volume.lockspace
+            plan[_ANCHOR] += [((0, name, lockspace), Mode.CR) for name in names_above + own_names]
         if options.enforce:
             _check_enforceable(resolution, options.tree)
             if (mountpoint := resolution.volume.loftlock_mountpoint) not in checked_mountpoints:
@@ -79,6 +92,10 @@ def _create_plan(files: list[tuple[bytes, Mode]], options: LockOptions, boot_id:
             plan[phase].append((key, mode if phase == _OPEN else guard_mode))
             if phase in (_TREE, _ACCESS):
                 plan[_NESTED].append((key, guard_mode))
+    for name in shared_paths.keys() & writer_paths.keys():
+        writer, tree = os.fsdecode(writer_paths[name]), os.fsdecode(shared_paths[name])
+        remedy = "lock that tree exclusively, or only its other directories"
+        raise ValueError(f"{writer!r} is exclusive, and below the shared tree {tree!r}: {remedy}")
     return plan
 
 
@@ -134,8 +151,16 @@ class ScopeRequest:
 
     def acquire(self, acquire_names: Callable[[], Steps[None]]) -> Steps[None]:
         """Call `acquire_names` in each attempt. After an exception, the caller calls abandon."""
-        hold = self._hold
         yield from self._create_plan()  # A refusal does not wait for a holder.
+        try:
+            yield from self._repeat_attempts(acquire_names)
+        except Timeout as error:
+            if self._obstacle:
+                self._hold.describe_conflict(error, self._obstacle)
+            raise
+
+    def _repeat_attempts(self, acquire_names: Callable[[], Steps[None]]) -> Steps[None]:
+        hold = self._hold
         while True:
             yield from acquire_names()
             self._obstacle, failure = None, None
@@ -174,7 +199,7 @@ class ScopeRequest:
                     member = Member(lockspace, name, kind, mode)
                     job_lockspaces[name] = yield from find_job_lockspace(hold, [member])
                 guard_name = name.replace(b"inode/", b"access/") if phase == _OPEN else name
-                job_lockspace = b"" if phase == _SUMMARY else job_lockspaces[guard_name]
+                job_lockspace = b"" if phase in (_ANCHOR, _SUMMARY) else job_lockspaces[guard_name]
                 modes[0, name, job_lockspace or lockspace] = mode
             if not modes:
                 continue

@@ -26,7 +26,7 @@ from ._errors import (
 )
 from ._grant import Grant
 from ._hold import Hold
-from ._intention import Intentions, list_intentions
+from ._intention import Intentions, format_tree_name, list_intentions
 from ._interrupts import mutex
 from ._job import find_file_job, is_in_job
 from ._links import add_links
@@ -144,6 +144,10 @@ class SetHold(Hold):
         modes: dict[Key, Mode] = {}
         for key, mode in itertools.chain(*plans):
             modes[key] = max(mode, modes.get(key, mode))
+        # The guard of an exclusive member stands for the intentions of the members below it.
+        for file in self.files if self.options.tree else ():
+            for name in file.create_resolution().path_names if file.mode == Mode.EX else ():
+                modes.pop((0, format_tree_name(name.name), name.lockspace), None)
         plan = tuple(sorted(modes.items()))
         if plan and not (self.intentions and set(plan) <= set(self.intentions[0].plan)):
             names.abandon()

@@ -155,6 +155,21 @@ class TreeTest(TreeTestCase):
         """
         self.assertEqual(self.run_locked(1, "--tree", self.tree, sys.executable, "-c", script), 0)
 
+    def test_set_with_nested_members(self):
+        shot = os.path.dirname(self.frame)
+        for outer, inner in ((Mode.EX, Mode.EX), (Mode.EX, Mode.PR), (Mode.PR, Mode.PR)):
+            with MultiLock({self.tree: outer, shot: inner}, 0, client=self.first, tree=True):
+                self.assertFalse(self.is_free(self.frame))
+        with self.assertRaisesRegex(ValueError, "below the shared tree"):
+            MultiLock({self.tree: Mode.PR, shot: Mode.EX}, client=self.first, tree=True).acquire()
+
+    def test_timeout_names_the_holder(self):
+        for held, requested in ((self.tree, self.frame), (self.frame, self.tree)):
+            with FileLock(held, client=self.first, tree=held == self.tree):
+                with self.assertRaises(Timeout) as caught:
+                    self.hold(requested, self.second, timeout=0, tree=requested == self.tree)
+                self.assertIn(str(os.getpid()), str(caught.exception))
+
     def test_refusals(self):
         with self.assertRaisesRegex(StorageError, "Loftlock mount"):
             self.hold(self.frame, enforce=True)

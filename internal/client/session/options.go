@@ -122,3 +122,8 @@ func (o *Option) merge(options []Option) {
 		}
 	}
 }
+
+// SelectLabels returns an option with only the labels of options.
+func SelectLabels(options []Option) Option {
+	return WithLabels(MergeOptions(Option{}, options...).labels)
+}

@@ -23,6 +23,11 @@ func explainConflict(client *loftlock.Client, options Options, cause error) erro
 	if !options.IsVerbose {
 		return nil
 	}
+	if failure, isObstacle := errors.AsType[*pathlock.ObstacleError](cause); isObstacle {
+		target := failure.Obstacle.Resource
+		obstacle := pathlock.Member{File: loftlock.File{Lockspace: target.Lockspace, Path: target.Name}, Kind: target.Kind, Mode: failure.Obstacle.Mode}
+		return fmt.Errorf("failed to get lock: %w%s", cause, describeBlockers(client, obstacle, true))
+	}
 	member := pathlock.Member{File: options.getFile(), Kind: options.Resource.Kind, Mode: options.Mode}
 	if failure, isMember := errors.AsType[*loftlock.SetError](cause); isMember && options.Set != nil {
 		member = options.members[failure.Index]
