@@ -120,12 +120,32 @@ lookups that are consecutive in the order of the listing, the names or the inode
 On NFS eight threads also fetch the attributes and ACLs of those files. Over a model of a client with 1 ms of latency, a first read of 1,000 files then took 1.6 times as long as
 on the source instead of 1.9 times, in one loaded run each. A repetition after 5 s took 0.36 times as long, with 13 calls instead of 1,012.
 
+A thread that has visited half of its previous directory gets the locks of the next one at its first lookup. With 30 ms to the servers, a cold `git status` of 25 directories then took 6.7 s instead of 10.6 s.
+
 `READDIRPLUS` for every listing would lock each file for `find`. So a listing carries attributes only if its thread has looked up half of the files of its previous one. Its first file gets
 none, and shows whether the scan continues. `du` of 100 directories then sends 820 requests instead of 10,624, and `ls -l` of 10,000 files 21,598 instead of 30,040. The rest are the
 two `GETXATTR` of each file. `find` and `glob` send 0 and 2 more. The kernel asks only for the first part of a listing unless lookups come between, so `du` gains little in one large directory.
 
 The receiver of such a reply waits for a concurrent lookup of a listed name, and a revocation waits until the receiver has created the inode. If that lookup waited for the directory's lock, two nodes could
 deadlock. So a listing carries nothing while a lookup is unanswered, and a later lookup of a reported name needs no lock. That rules out NFS.
+
+## Times
+
+The load average was 120 to 300, and cost the mount more than bindfs, since more processes take part in a call. Two runs of each binary, in milliseconds. "Before" lacks shared directories, long timeouts,
+listings with attributes and the changes to creations.
+
+| Row | Before | bindfs beside it | After | bindfs beside it |
+|---|---|---|---|---|
+| `du`, cold; warm | 2,436; 998 | 469; 396 | 1,501; 408 | 664; 489 |
+| `ls -l`, cold | 3,361 | 1,042 | 2,340 | 1,988 |
+| Python; small files, cold | 949; 2,227 | 272; 491 | 705; 1,665 | 264; 397 |
+| `find`; `git status`, cold | 192; 220 | 46; 30 | 174; 275 | 60; 35 |
+| Create; `stat`; unlink | 1,620; 91; 1,270 | 393; 5; 74 | 1,243; 7; 545 | 221; 4; 89 |
+| Create on 4 nodes in one directory | 5,422 | 196 | 483 | 116 |
+| `stat` of another node's new files | 1,098 | 35 | 459 | 25 |
+| `tar`; `rsync` | 3,245; 8,826 | 184; 3,244 | 1,643; 7,213 | 179; 1,072 |
+
+Most rows remain slower than bindfs. A warm `du` needs no lock, so the 3.7 times by which a cold one is slower bound the gain of one lock for a directory's files there.
 
 ## A remote site
 

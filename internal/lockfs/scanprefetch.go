@@ -14,7 +14,7 @@ import (
 
 // The first lookup of a file waits for its locks. If a program visits the files of a directory in order, as `ls -l`, rsync
 // and git do, the mount requests those of the next files meanwhile. Outside the primary site that wait is much longer, so there the
-// first lookup requests the locks of a whole directory.
+// first lookup requests the locks of a whole directory. It does so everywhere if the thread has visited most of its previous one.
 
 const (
 	// scanTimeout is how long the record of a directory outlasts its last lookup.
@@ -25,7 +25,7 @@ const (
 	maxAllScansEntryCount = 2 * maxScanEntryCount
 	// maxUnlistedScanBytes bounds the size of a directory that is read although no program has listed it.
 	maxUnlistedScanBytes = 64 << 10
-	// maxWholeDirectoryCount bounds the entries of a directory that a remote site prefetches as a whole.
+	// maxWholeDirectoryCount bounds the entries of a directory that is prefetched as a whole.
 	maxWholeDirectoryCount = 1024
 	// maxFetchCount bounds the concurrent requests of prefetchAttributes.
 	maxFetchCount = 8
@@ -45,6 +45,9 @@ type scanPrefetcher struct {
 	mutex       sync.Mutex
 	byDirectory map[*node]*directoryScan
 	entryCount  int
+	// lastFileScan has the last lookup of a file, which was by lastThreadID.
+	lastFileScan *directoryScan
+	lastThreadID uint32
 }
 
 // directoryScan has the recent lookups in one directory of files that were not cached.
@@ -59,8 +62,17 @@ type directoryScan struct {
 	// previousChild is the file of the lookup before the last.
 	previousChild, lastChild *node
 	isRunning                bool
-	// isComplete says that the locks of all entries have been requested.
-	isComplete bool
+	// wholeCount is the number of entries if the locks of all have been requested, and else zero.
+	wholeCount int
+}
+
+// isMostlyVisited needs the mutex. s may be nil.
+func (s *directoryScan) isMostlyVisited() bool {
+	if s == nil || s.lookupCount < scanorder.SampleCount {
+		return false
+	}
+	knownCount := max(s.entryCount, s.wholeCount)
+	return knownCount > 0 && 2*s.lookupCount >= knownCount
 }
 
 // observeLookup follows the lookup of child, which has no locks or only prefetched ones. The caller has a reference to the parent.
@@ -71,7 +83,7 @@ func (p *scanPrefetcher) observeLookup(name entryName, child *node, user fuse.Ca
 		scan = &directoryScan{nextAttemptCount: scanorder.SampleCount}
 		p.byDirectory[name.parent] = scan
 	}
-	if scan == nil || scan.lastChild == child || scan.isComplete {
+	if scan == nil || scan.lastChild == child {
 		p.mutex.Unlock()
 		return
 	}
@@ -81,18 +93,36 @@ func (p *scanPrefetcher) observeLookup(name entryName, child *node, user fuse.Ca
 	if scan.lookupCount++; scan.order != nil && !scan.order.Advance(name.name) {
 		p.setOrder(scan, nil, 0)
 	}
-	var names []string
-	isWhole := scan.lookupCount == 1 && p.isRemoteSite.Load()
-	mustRecognize := scan.order == nil && scan.lookupCount >= scan.nextAttemptCount
-	if !scan.isRunning && scan.order != nil {
-		names = scan.order.TakeNames(p.fs.maxIdleCount / scanCacheDivisor)
+	next := scanStep{directory: name.parent, caller: user, previousChild: scan.previousChild}
+	if previous := p.lastFileScan; scan.lookupCount == 1 && user.Pid == p.lastThreadID && previous.isMostlyVisited() {
+		next.isWhole, next.previousChild = true, previous.previousChild
 	}
-	mustRun := !scan.isRunning && (isWhole || mustRecognize || len(names) > 0)
+	if scan.lookupCount == 1 && p.isRemoteSite.Load() {
+		next.isWhole, next.previousChild = true, nil
+	}
+	if !child.isDirectory() {
+		p.lastFileScan, p.lastThreadID = scan, user.Pid
+	}
+	mustRecognize := scan.order == nil && scan.wholeCount == 0 && scan.lookupCount >= scan.nextAttemptCount
+	if !scan.isRunning && scan.order != nil {
+		next.names = scan.order.TakeNames(p.fs.maxIdleCount / scanCacheDivisor)
+	}
+	mustRun := !scan.isRunning && (next.isWhole || mustRecognize || len(next.names) > 0)
 	scan.isRunning = scan.isRunning || mustRun
 	p.mutex.Unlock()
 	if mustRun {
-		p.fs.startWithReference(name.parent, func() { p.fs.gate.runTask(func() { p.runScan(name.parent, scan, names, isWhole, user) }) })
+		p.fs.startWithReference(name.parent, func() { p.fs.gate.runTask(func() { p.runScan(scan, next) }) })
 	}
+}
+
+// scanStep prefetches names. If there are none, it takes all of directory if isWhole, and otherwise tries to recognize the order.
+type scanStep struct {
+	directory *node
+	names     []string
+	isWhole   bool
+	caller    fuse.Caller
+	// previousChild shows whether the program opens its files. That is assumed if it is nil.
+	previousChild *node
 }
 
 // setOrder needs the mutex.
@@ -105,34 +135,31 @@ func (p *scanPrefetcher) setOrder(scan *directoryScan, order *scanorder.Scan, en
 	p.entryCount += entryCount
 }
 
-// runScan prefetches names. If there are none, it takes all of directory if isWhole, and otherwise tries to recognize the order.
-func (p *scanPrefetcher) runScan(directory *node, scan *directoryScan, names []string, isWhole bool, caller fuse.Caller) {
-	fs, user := p.fs, credentials{}
+func (p *scanPrefetcher) runScan(scan *directoryScan, step scanStep) {
+	fs, user, names, wholeCount := p.fs, credentials{}, step.names, 0
 	if fs.source.isNFS {
-		user = fs.readCredentials(caller)
+		user = fs.readCredentials(step.caller)
 	}
-	isComplete := false
 	_ = user.run(func() error { // The lookups report any failure.
-		if isWhole {
-			names = p.listSmallDirectory(directory)
-			isComplete = len(names) > 0
+		if step.isWhole {
+			names = p.listSmallDirectory(step.directory)
+			wholeCount = len(names)
 		} else if len(names) == 0 {
-			names = p.recognizeOrder(directory, scan)
+			names = p.recognizeOrder(step.directory, scan)
 		}
-		p.mutex.Lock()
-		previous := scan.previousChild
-		p.mutex.Unlock()
 		fs.mutex.Lock()
-		opensFiles := isWhole || previous.wasOpened
+		opensFiles := step.previousChild == nil || step.previousChild.wasOpened
 		fs.mutex.Unlock()
-		for len(names) > 0 && fs.prefetchFiles(directory, names[:min(len(names), scanBatchSize)], opensFiles, &user) {
+		for len(names) > 0 && fs.prefetchFiles(step.directory, names[:min(len(names), scanBatchSize)], opensFiles, &user) {
 			names = names[min(len(names), scanBatchSize):]
 		}
 		return nil
 	})
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	scan.isRunning, scan.isComplete = false, isComplete && len(names) == 0
+	if scan.isRunning = false; len(names) == 0 {
+		scan.wholeCount = wholeCount
+	}
 }
 
 // listSmallDirectory returns the names in directory, or none if they are too many to prefetch.
@@ -193,7 +220,7 @@ func (p *scanPrefetcher) isScanning(directory *node) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	scan := p.byDirectory[directory]
-	return scan != nil && (scan.order != nil || scan.isComplete)
+	return scan != nil && (scan.order != nil || scan.wholeCount > 0)
 }
 
 // deleteIdleScans applies scanTimeout.
@@ -204,6 +231,9 @@ func (p *scanPrefetcher) deleteIdleScans() {
 		if !scan.isRunning && time.Since(scan.lookupTime) > scanTimeout {
 			p.setOrder(scan, nil, 0)
 			delete(p.byDirectory, directory)
+			if p.lastFileScan == scan {
+				p.lastFileScan = nil
+			}
 		}
 	}
 }

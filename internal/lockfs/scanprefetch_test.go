@@ -3,6 +3,8 @@ package lockfs
 import (
 	"errors"
 	"fmt"
+	"runtime"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -51,20 +53,24 @@ func TestScanPrefetchesLocks(t *testing.T) {
 func TestRemoteSitePrefetchesDirectory(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, localcluster.Options{WorkerCount: 1, NodeSettings: map[int]map[string]any{nodeCount: {"site": "cloud"}}})
-	client, paths := clustertest.Dial(t, f.cluster, 1), f.makeDirectory("asset", "first", "changed", "removed")
-	f.makeDirectory("asset/child")
-	countHolders := func(family, name string, kind loftlock.Kind) int {
-		dump, err := f.getLocks(client, f.getResource(family, "asset/"+name, kind))
-		f.check(err)
-		return len(dump.Granted)
+	client, attempt := clustertest.Dial(t, f.cluster, 1), 0
+	var directory, remote string
+	var paths []string
+	hasOneHolder := func(family, name string, kind loftlock.Kind) bool {
+		dump, err := f.getLocks(client, f.getResource(family, directory+"/"+name, kind))
+		return err == nil && len(dump.Granted) == 1
 	}
-	f.getStat(paths[0] + "/first")
-	remote := paths[nodeCount-1]
-	f.getStat(remote + "/.") // Its lock is then cached.
-	f.getStat(remote + "/first")
 	clustertest.WaitUntil(t, "only the remote node has locked the other entries", func() bool {
-		return countHolders(inodeFamily, "changed", loftlock.Open) == 1 && countHolders(inodeFamily, "changed", loftlock.Write) == 1 &&
-			countHolders(nameFamily, "removed", loftlock.Meta) == 1 && countHolders(locationFamily, "child", loftlock.Open) == 1
+		if attempt++; attempt%100 == 1 { // A suspended node skips the prefetch.
+			directory = fmt.Sprint("asset", attempt)
+			paths = f.makeDirectory(directory, "first", "changed", "removed")
+			f.makeDirectory(directory + "/child")
+			remote = paths[nodeCount-1]
+			f.getStat(paths[0] + "/first")
+			f.getStat(remote + "/first")
+		}
+		return hasOneHolder(inodeFamily, "changed", loftlock.Open) && hasOneHolder(inodeFamily, "changed", loftlock.Write) &&
+			hasOneHolder(nameFamily, "removed", loftlock.Meta) && hasOneHolder(locationFamily, "child", loftlock.Open)
 	})
 	f.writeFile(paths[0]+"/changed", "new")
 	f.check(errors.Join(unix.Unlink(paths[0]+"/removed"), unix.Rename(paths[0]+"/child", paths[0]+"/moved")))
@@ -73,4 +79,25 @@ func TestRemoteSitePrefetchesDirectory(t *testing.T) {
 	for _, name := range []string{"/removed", "/child"} {
 		f.expectError("stat", unix.Stat(remote+name, new(unix.Stat_t)), unix.ENOENT)
 	}
+}
+
+func TestScanContinuesInNextDirectory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	client, attempt, names := clustertest.Dial(t, f.cluster, 1), 0, strings.Split("abcdefgh", "")
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var next string
+	clustertest.WaitUntil(t, "one lookup has locked the last file of the next directory", func() bool {
+		if attempt++; attempt%20 == 1 { // The order of the first directory is recognized in the background.
+			next = fmt.Sprint("next", attempt)
+			firstPath, nextPath := f.makeDirectory(fmt.Sprint("first", attempt), names...)[0], f.makeDirectory(next, names...)[0]
+			for _, name := range names {
+				f.getStat(firstPath + "/" + name)
+			}
+			f.getStat(nextPath + "/a")
+		}
+		dump, err := f.getLocks(client, f.getResource(inodeFamily, next+"/h", loftlock.Write))
+		return err == nil && len(dump.Granted) > 0
+	})
 }
