@@ -37,6 +37,8 @@ One run each, in this order. Other jobs used the same cores at times, so only th
 
 The last change showed no gain, and was dropped. The deaths in the middle were my own fault: the backlog kept members from being suspects, and so the rule for overloads never started.
 
+The slower dials have a price. After a late lease of any cause, such as a cut or an election, a node of a cluster above 64 needs five or six renewals to dial at its full rate again.
+
 ## Not built
 
 - **Threads with a low priority for handshakes.** A starved thread that holds one of the runtime's processors delays each collection, and so the whole daemon.

@@ -127,3 +127,18 @@ func TestMembersDoNotSearchWhileTheirSlowCoordinatorIsConnected(t *testing.T) {
 	}
 	s.runFor(DefaultFailureTimeout)
 }
+
+// Its renewals arrive, and no backlog explains why it alone has no lease.
+func TestMemberThatReceivesNothingIsRemovedBesideStarvedVoters(t *testing.T) {
+	t.Parallel()
+	for _, index := range []int{10, 90} {
+		s := startBacklogSimulator(t)
+		s.starveVoters(time.Minute)
+		unreachable := s.hosts[index].process
+		for _, host := range s.hosts {
+			s.cutLink(host, unreachable.host)
+		}
+		s.waitUntil(2*DefaultFailureTimeout, "the release of the locks", func() bool { return unreachable.isReleased })
+		s.requireLostNodes(unreachable.host)
+	}
+}

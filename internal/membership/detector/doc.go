@@ -5,7 +5,7 @@
 //
 //  1. Time counts only while the coordinator has a quorum. The voters keep a Snapshot of all counts, so that neither
 //     a stall nor an election restarts one. Each voter sends its Snapshot to a new coordinator.
-//     While messages wait for the coordinator itself, a suspicion starts later by that delay. From T/6 of it,
+//     While messages wait for the coordinator itself, a suspicion starts later by that delay. From T/2 of it,
 //     a renewal without a lease counts as one with a lease.
 //  2. A member is a suspect once it has shown no lease for T/4, or its address refuses a connection. The other voters
 //     then probe it. It is dead if a majority of them is refused, or if a majority has had no answer for T/2 and it

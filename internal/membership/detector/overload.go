@@ -48,7 +48,7 @@ func (b *inputBacklog) expire(now time.Duration) {
 // isCoordinatorLate reports whether the coordinator's own delays explain why a member that renews has no lease.
 func (d *Detector) isCoordinatorLate(now time.Duration) bool {
 	d.backlog.expire(now)
-	return d.backlog.delay >= d.timing.quorumGap || d.areVotersStarved()
+	return d.backlog.delay >= d.timing.timeout/2 || d.isOverloaded() && d.areVotersStarved()
 }
 
 // areVotersStarved reports whether the coordinator of a large cluster lacks CPU time, and so do most of its voters.
@@ -99,7 +99,7 @@ func (d *Detector) countLateMembers() (count int) {
 
 // isOverloaded reports whether handovers and the verdicts on links wait.
 func (d *Detector) isOverloaded() bool {
-	return d.overload.isActive && (d.quorumTime-d.overload.startTime < maxOverloadFactor*d.timing.timeout || d.areVotersStarved())
+	return d.overload.isActive && d.quorumTime-d.overload.startTime < maxOverloadFactor*d.timing.timeout
 }
 
 // mayBeLateByOverload reports whether the verdict on the suspect m waits.
