@@ -31,6 +31,8 @@ violation; CI runs six of them with two generations. It confirms that a group ca
 
 ## Certificates for a rack
 
+[Shard backups](shard-backups.md) have since replaced the certificates.
+
 A certificate now lists the groups of all servers in the directory's rack, of the demoted ones, and those without a master. The previous directory hands it over too, so a drain beside silent
 workers creates groups at once. It still holds for one epoch. Carrying it further needs a witness that is the same across views and a witnessed takeover; it was not built.
 So membership demotes a rack in one view, and a server that fails just before an unrelated view has none.

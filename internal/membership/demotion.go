@@ -14,6 +14,8 @@ const (
 	minDemotionMemberCount = 3
 	// maxMassDemotionCount bounds the silent members of different racks that are demoted before their deaths.
 	maxMassDemotionCount = 64
+	// Such members are demoted without delay if at most one in shardsPerLostCopy of their shards has no copy left.
+	shardsPerLostCopy = 8
 	// reservedEpochCount epochs below the limit are left for promotions, removals and joins.
 	reservedEpochCount = 32
 	// A member's demotions are forgotten after stabilityFactor failure timeouts without another.
@@ -60,8 +62,8 @@ func (c *coordinator) planDemotion(d *draft) {
 	}
 }
 
-// selectDemotions returns the records in d of the members to demote. Their shards all have a backup elsewhere if all members that
-// have fallen silent are in one rack. Otherwise each keeps its shards for massDemotionDelay, since it may return before the others.
+// selectDemotions returns the records in d of the members to demote. That is done at once if they are in one rack, or if most of
+// their shards can be inherited. Otherwise each keeps its shards for massDemotionDelay, since it may return before the others.
 func (c *coordinator) selectDemotions(d *draft) []*replicated.Record {
 	if c.config.DisablesDemotion || len(d.Members) < minDemotionMemberCount || d.IsQuorumStopped() {
 		return nil
@@ -88,14 +90,32 @@ func (c *coordinator) selectDemotions(d *draft) []*replicated.Record {
 	if !hasResponsiveMember {
 		return nil
 	}
-	if !isInOneRack {
-		// The coordinator itself may be the cause of more, and their pings would add to its load.
-		isPlausible := len(silent) <= min(maxMassDemotionCount, len(d.Members)/2)
+	// The coordinator itself may be the cause of more, and their pings would add to its load.
+	isPlausible := len(silent) <= min(maxMassDemotionCount, len(d.Members)/2)
+	if !isInOneRack && (!isPlausible || !d.areMostShardsInheritable(silent)) {
 		silent = slices.DeleteFunc(silent, func(member *replicated.Record) bool {
 			return c.now < c.sessions[member.ID].grantTime+c.timing.massDemotionDelay || member.Stage == replicated.StageAlive && !isPlausible
 		})
 	}
 	return c.selectConfirmed(silent)
+}
+
+// areMostShardsInheritable reports whether few shards of the silent members have a silent backup or arbiter, or no backup.
+func (d *draft) areMostShardsInheritable(silent []*replicated.Record) bool {
+	isSilent := make(map[view.MemberID]bool, len(silent))
+	for _, member := range silent {
+		isSilent[member.ID] = true
+	}
+	ownedCount, lostCount := 0, 0
+	for index, backup := range d.Backups {
+		if !isSilent[d.Shards[index].Owner] {
+			continue
+		}
+		if ownedCount++; backup.Member == 0 || isSilent[backup.Member] || isSilent[backup.Arbiter] {
+			lostCount++
+		}
+	}
+	return ownedCount > 0 && lostCount*shardsPerLostCopy <= ownedCount
 }
 
 // selectConfirmed returns the dead members of silent. If the observers have confirmed the silence of a live one, it

@@ -50,6 +50,25 @@ func TestSilentRackIsDemotedInOneView(t *testing.T) {
 	}
 }
 
+func TestTwoOfManyServersAreDemotedAtOnceIfTheirShardsHaveBackups(t *testing.T) {
+	for seed := range uint64(4) {
+		s := newSimulator(t, simOptions{seed: seed, nodeCount: 48, voterCount: 3, shardCount: 2048})
+		for _, host := range s.hosts {
+			s.startProcess(host)
+		}
+		s.waitUntilHealthy(20 * time.Second)
+		s.runFor(5 * time.Second)
+		s.keepActive(s.hosts...)
+		s.runFor(time.Second + s.drawDuration(time.Second))
+		first, second := s.hosts[46], s.hosts[47]
+		s.stallHost(first, 3*time.Second)
+		s.stallHost(second, 3*time.Second)
+		s.waitUntil(1500*time.Millisecond, "both demotions", func() bool { return s.isDemoted(first) && s.isDemoted(second) })
+		s.waitUntilHealthy(4 * time.Second)
+		s.requireDepartureCount(0)
+	}
+}
+
 func TestReserveOfLostRackIsRestoredByJoinsOrOnceTheLocksFit(t *testing.T) {
 	s, rack := startRacks(t, 1, "")
 	survivor, capBytes := s.hosts[3].process, s.checks.latest.Members[0].CapBytes
@@ -71,7 +90,7 @@ func TestReserveOfLostRackIsRestoredByJoinsOrOnceTheLocksFit(t *testing.T) {
 	requireLostCount(0, 5*time.Second)
 }
 
-// The certificates of a rack's shards hold for one epoch, so a second view would leave its shards without one.
+// In two views, the first could move a shard to a silent server of the rack, which has no copy to pass on.
 func TestRackOfCoordinatorIsDemotedInOneView(t *testing.T) {
 	for seed := range uint64(16) {
 		s, _ := startRacks(t, seed, "")
