@@ -16,6 +16,6 @@ A model-made review showed that the second also failed ordered writes of any unt
 
 **Cost.** Such a caller also gets `EAGAIN` for a plain write at the old end that races with another node's change of the size, or through io_uring follows it within that second.
 
-**What remains.** An append of an untraceable caller replaced appended zeros until [the exception was narrowed](bug-io-uring-without-entry.md). One that stalls has [another fix](bug-untraceable-append-overwrites.md), and io_uring has [a further fix](bug-io-uring-loses-data.md).
+**What remains.** An append of an untraceable caller still replaces appended zeros. One that stalls has [another fix](bug-untraceable-append-overwrites.md), and io_uring has [a further fix](bug-io-uring-loses-data.md).
 
 **Test.** `TestWriteBesideAppend`.

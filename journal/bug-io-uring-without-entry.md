@@ -14,14 +14,16 @@
 
 **Cost.** A read without an entry can fail although its buffer is elsewhere, if its process stores to a mapping whose file is also written or used by another node. Before Linux 6.10 no read has an entry.
 
-**Later.** Two writes still had the wrong effect in silence. Each request equals a correct one, so both now fail with `EAGAIN`, and the correct one must be repeated.
+**What remains.**
 
-| Request | Wrong reading | Correct call that now fails too |
-|---|---|---|
-| At an outdated size, over zeros, without a positional entry | `RWF_APPEND` replaced another node's zeros | The first write of a node that fills its own part of a file, while another node extends it. It also affects untraceable callers |
-| With `O_APPEND`, off the end, without an entry | `RWF_NOAPPEND` appended | An append through io_uring whose entry is gone, beside another node's |
+| Subtest of `TestKernelLimit` | Why |
+|---|---|
+| `IOUringReadWithoutEntry` | The kernel's own invalidation, as for an `mmap`, looks like an `msync`. A mapping on another mount is not covered either |
+| `IOUringNoAppendWithoutEntry` | At the size before another node's write, the request equals that of an append that started before that write, which must succeed |
+| `IOUringAppendWithoutEntry` | Over zeros, the request equals that of a node that fills its own block. Refusing it was tried and undone |
 
-**What remains.** `RWF_NOAPPEND` of an untraceable caller (`TestUntraceableCallerLimit/NoAppend`): refusing that request would fail every shared log on a user's mount.
-Without [passthrough](mount-passthrough.md), `TestKernelLimit/IOUringReadWithoutEntry`: the kernel's own invalidation, as for an `mmap`, looks like an `msync`. A mapping on another mount is not covered either.
+**Failing every ambiguous write** was built, and reverted. It ended both wrong appends, but on a mount without `CAP_SYS_PTRACE`, while two nodes filled disjoint blocks of one
+file, `EAGAIN` failed 48 of 1,200 positional writes of node.js, 106 of 600 calls of `copy_file_range`, and 145 of 1,200 appends through io_uring. No program repeats such a write. Without
+the change none failed, and no block was wrong. The commit is 4c399e83.
 
-**Tests.** `TestIOUringReadIntoMapping/io_uring_erased_read`, and `IOUringNoAppendAfterOwnWrite`, `IOUringAppendWithoutEntry` and `IOUringNoAppendWithoutEntry` of `TestWriteBesideAppend`, fail without the fix.
+**Tests.** `TestIOUringReadIntoMapping/io_uring_erased_read` and `TestWriteBesideAppend/IOUringNoAppendAfterOwnWrite` fail without the fix.

@@ -7,7 +7,7 @@ Model-made tests and readings found these. Each has a subtest of `TestKernelLimi
 |---|---|---|
 | `Syncfs` | `syncfs` succeeds without flushing a source other than NFS | `fuse_sync_fs` sends no request. [Two fixes were tried](bug-syncfs-flushes-nothing.md) |
 | `LocalDirectReadIntoMapping` | An `O_DIRECT` read from another file system into cached pages of a shared mapping is lost if they are invalidated meanwhile. [Other pages give an error](bug-direct-read-into-mapping-is-lost.md) | `invalidate_inode_pages2_range` removes pinned pages. Neither the pin nor the transfer causes a request. A search of `/proc` for such reads would miss one that starts after it, and the kernel also invalidates by itself, as for each `mmap` |
-| `IOUringReadWithoutEntry` | The same for a direct read from the mount through io_uring whose [entry is gone](bug-io-uring-without-entry.md), or by a caller that may not be traced | The request does not name its buffer or flags. Failing every such read of a process with a writable mapping would break SQLite's WAL mode |
+| `IOUringReadWithoutEntry`, `IOUringNoAppendWithoutEntry` | The same for a direct read from the mount through io_uring whose [entry is gone](bug-io-uring-without-entry.md), or by a caller that may not be traced. `RWF_NOAPPEND` is ignored | The request does not name its buffer or flags. Failing every such read of a process with a writable mapping would break SQLite's WAL mode |
 | `OffsetAfterAppend` | The file offset is wrong after an append beside another node's resize. The data is right | `fuse_direct_io` adds the reply's length to the old size, and no reply restarts a call. An error **is** possible, but each simultaneous append to a shared log would fail, and most programs would lose that record |
 | `FaultBesideTruncation` | `SIGBUS` or `EIO` within the file | It is the error before any harm: `truncate_inode_partial_folio` would zero the new data |
 | `PagesOfKilledNode` | A mapping shows old data after the mount and its daemon are killed together, or [in a frozen cgroup](bug-mount-pages-of-frozen-node.md) | A load needs no kernel, and neither process can send the notification. A fence that powers the node off ends it |

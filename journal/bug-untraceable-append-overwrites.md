@@ -11,6 +11,6 @@ when the size of a writable file changes. While it is blocked, a write at the ol
 
 **Cost.** One notification for each such change on a user's mount.
 
-An append over zeros has [a later fix](bug-io-uring-without-entry.md).
+**What remains.** An append over zeros, as in `TestKernelLimit/IOUringAppendWithoutEntry`.
 
 **Test.** `TestUntraceableCaller/StalledAppend`.

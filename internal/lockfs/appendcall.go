@@ -193,21 +193,18 @@ func (fs *fileSystem) isAppendCall(target *node, in *fuse.WriteIn) (isAppend, is
 // checkUnknownWrite fails a write of an unknown call to opened, which now has size, if the call's flags may differ from
 // those of the open file.
 func (fs *fileSystem) checkUnknownWrite(opened *handle, in *fuse.WriteIn, request *writeRequest, size uint64) error {
-	var mappings []fileMapping
+	var writes []callerinfo.Transfer
 	if isRingCaller(in.Pid) {
-		mappings = listWritableMappings(in.Pid)
+		writes = fs.listRingTransfers(in.Pid, listWritableMappings(in.Pid), opened.node, true, int64(in.Offset))
 	}
-	writes := fs.listRingTransfers(in.Pid, mappings, opened.node, true, int64(in.Offset))
-	// RWF_NOAPPEND came with the same kernel as the accounting.
-	mayLackAppendEntry := fs.accountsWriteCalls.Load() && slices.ContainsFunc(mappings, func(mapping fileMapping) bool { return mapping.isRing })
 	hasAppend := slices.ContainsFunc(writes, func(write callerinfo.Transfer) bool { return isAppendTransfer(write, in) })
 	hasPositionalWrite := slices.ContainsFunc(writes, func(write callerinfo.Transfer) bool { return !isAppendTransfer(write, in) && includesOffset(write, in) })
 	switch {
 	case request.isAppend && (hasPositionalWrite || !opened.node.size.mayAppendAt(in.Offset)):
 		return unix.EOPNOTSUPP // as for RWF_NOAPPEND before Linux 6.9
-	case request.isAppend && (hasAppend || !mayLackAppendEntry):
+	case request.isAppend:
 		return nil
-	case request.isAppend, hasAppend && !hasPositionalWrite, request.mayBeAtSize && (hasAppend || !hasPositionalWrite):
+	case hasAppend && (request.mayBeAtSize || !hasPositionalWrite):
 		return errPossibleAppend
 	case request.mayBeAtSize:
 		return fs.checkPossibleAppend(opened, in, size)
@@ -224,8 +221,8 @@ func includesOffset(t callerinfo.Transfer, in *fuse.WriteIn) bool {
 	return len(findBuffers(t, in.Pid, byteRange{int64(in.Offset), int64(in.Offset) + 1})) > 0
 }
 
-// checkPossibleAppend is for a write at an earlier size of opened, which now has size, whose positional entry may be a
-// finished one. It permits only the filling of zeros, as when several nodes write their own parts of a file.
+// checkPossibleAppend is for a write of an unknown call at an earlier size of opened, which now has size. It permits
+// only the filling of zeros, as when several nodes write their own parts of a file.
 func (fs *fileSystem) checkPossibleAppend(opened *handle, in *fuse.WriteIn, size uint64) error {
 	if in.Offset+uint64(in.Size) >= size {
 		return errPossibleAppend

@@ -82,13 +82,11 @@ func (f *fixture) skipWithoutReadableRings() {
 // writeWithoutAppend requires that a write with RWF_NOAPPEND is at its offset, or is refused.
 func (f *fixture) writeWithoutAppend(method string, firstWriter *mountProcess) {
 	f.skipWithoutReadableRings()
-	name := filepath.Base(f.Name())
-	path, expected := f.mounts[0].getPath(name), "new"
+	path, expected := f.mounts[0].getPath(method), "new"
 	file := f.openFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND)
-	f.writeFile(firstWriter.getPath(name), "old")
+	f.writeFile(firstWriter.getPath(method), "old")
 	err := f.newAsynchronousWriter(method, 0, unix.RWF_NOAPPEND)(file)
-	if err != nil && (strings.Contains(err.Error(), "Operation not supported") ||
-		strings.Contains(err.Error(), "BlockingIOError") && method == "io_uring_erased") {
+	if err != nil && strings.Contains(err.Error(), "Operation not supported") {
 		expected, err = "old", nil
 	}
 	f.check(err)
@@ -102,8 +100,8 @@ func TestWriteBesideAppend(t *testing.T) {
 			f.Errorf("the content is %q, and the write's error %v: expected %q", content, err, expected)
 		}
 	}
-	expectAppendOrError := func(f *fixture, method, added string) {
-		content, err := f.writeBesideAppend(added, 0, f.newAsynchronousWriter(method, 0, unix.RWF_APPEND))
+	expectAppendOrError := func(f *fixture, added string) {
+		content, err := f.writeBesideAppend(added, 0, f.newAsynchronousWriter("io_uring", 0, unix.RWF_APPEND))
 		isRefused := err != nil && strings.Contains(err.Error(), "BlockingIOError") && content == "old"+added
 		if !isRefused && (err != nil || content != "old"+added+"new") {
 			f.Errorf("the content is %q, and the write's error %v: expected an append or EAGAIN", content, err)
@@ -114,27 +112,17 @@ func TestWriteBesideAppend(t *testing.T) {
 			expectResult(f, "other", "oldothernew", f.newAsynchronousWriter("aio", 0, unix.RWF_APPEND))
 		},
 		"AIOOverwrite": func(f *fixture) { expectResult(f, "other", "oldnewer", f.newAsynchronousWriter("aio", 3, 0)) },
-		// Its request equals that of IOUringAppendWithoutEntry, so only its repetition can succeed.
 		"IOUringFillsHoleWithoutEntry": func(f *fixture) {
-			write := f.newAsynchronousWriter("io_uring_erased", 3, 0)
-			expectResult(f, "\x00\x00\x00other", "oldnewother", func(file *os.File) error {
-				if err := write(file); err == nil || !strings.Contains(err.Error(), "BlockingIOError") {
-					return err
-				}
-				clustertest.WaitUntil(f, "a repetition succeeds", func() bool { return write(file) == nil })
-				return nil
-			})
+			expectResult(f, "\x00\x00\x00other", "oldnewother", f.newAsynchronousWriter("io_uring_erased", 3, 0))
 		},
 		"IOUringFillsHole": func(f *fixture) {
-			f.skipWithoutReadableRings()
 			expectResult(f, "\x00\x00\x00other", "oldnewother", f.newAsynchronousWriter("io_uring", 3, 0))
 		},
-		"IOUringAppend": func(f *fixture) { expectAppendOrError(f, "io_uring", "other") },
+		"IOUringAppend": func(f *fixture) { expectAppendOrError(f, "other") },
 		"IOUringAppendOverZeros": func(f *fixture) {
-			expectAppendOrError(f, "io_uring", "\x00\x00\x00\x00")
+			f.skipWithoutReadableRings()
+			expectAppendOrError(f, "\x00\x00\x00\x00")
 		},
-		"IOUringAppendWithoutEntry":       func(f *fixture) { expectAppendOrError(f, "io_uring_erased", "\x00\x00\x00\x00") },
-		"IOUringNoAppendWithoutEntry":     func(f *fixture) { f.writeWithoutAppend("io_uring_erased", f.mounts[1]) },
 		"IOUringNoAppend":                 func(f *fixture) { f.writeWithoutAppend("io_uring", f.mounts[1]) },
 		"IOUringNoAppendAfterOwnWrite":    func(f *fixture) { f.writeWithoutAppend("io_uring_erased", f.mounts[0]) },
 		"IOUringNoAppendToRegisteredFile": func(f *fixture) { f.writeWithoutAppend("io_uring_fixed", f.mounts[1]) },

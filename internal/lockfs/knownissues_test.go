@@ -25,22 +25,24 @@ func TestKernelLimit(t *testing.T) {
 		pattern string
 		run     func(*fixture)
 	}{
-		"LocalDirectReadIntoMapping": {knownissue.AllowFailure, "the equality of copy", testLocalDirectReadIntoMapping},
-		"IOUringReadWithoutEntry":    {knownissue.AllowFailure, "the equality of copy", testIOUringReadWithoutEntry},
-		"Syncfs":                     {knownissue.AllowFailure, "dirty pages after syncfs", testSyncfs},
-		"LoadBesideUnmapping":        {knownissue.AllowFailure, `\[load, pread, load\] after`, testLoadBesideUnmapping},
-		"StatBesideUpdateOfFile":     {knownissue.AllowFailure, "the change time is", testStatBesideUpdateOfFile},
-		"OffsetAfterAppend":          {knownissue.ExpectFailure, "the offset is 6", testOffsetAfterAppend},
-		"FaultBesideTruncation":      {knownissue.AllowFailure, `content are \(\[0, -7\]`, testFaultBesideTruncation},
-		"PagesOfKilledNode":          {knownissue.ExpectFailure, "loaded the old byte", testPagesOfKilledNode},
-		"PagesAfterManyDirtyOnes":    {knownissue.AllowFailure, "is still readable", testPagesAfterManyDirtyOnes},
-		"Futex":                      {knownissue.AllowFailure, "was not woken", testFutex},
-		"ExchangeKeepsMounts":        {knownissue.ExpectFailure, "is detached", testExchangeKeepsMounts},
-		"NoReplaceError":             {knownissue.ExpectFailure, "returned file exists", testNoReplaceError},
-		"EarlyCachedWrite":           {knownissue.ExpectFailure, "before its lock", testEarlyCachedWrite},
-		"ChmodThroughPathDescriptor": {knownissue.ExpectFailure, "operation not permitted", testChmodThroughPathDescriptor},
-		"Inotify":                    {knownissue.ExpectFailure, "has no event", testInotify},
-		"DescriptorPath":             {knownissue.ExpectFailure, "the descriptor's path", testDescriptorPath},
+		"LocalDirectReadIntoMapping":  {knownissue.AllowFailure, "the equality of copy", testLocalDirectReadIntoMapping},
+		"IOUringReadWithoutEntry":     {knownissue.AllowFailure, "the equality of copy", testIOUringReadWithoutEntry},
+		"Syncfs":                      {knownissue.AllowFailure, "dirty pages after syncfs", testSyncfs},
+		"IOUringNoAppendWithoutEntry": {knownissue.ExpectFailure, "oldnew", func(f *fixture) { f.writeWithoutAppend("io_uring_erased", f.mounts[1]) }},
+		"LoadBesideUnmapping":         {knownissue.AllowFailure, `\[load, pread, load\] after`, testLoadBesideUnmapping},
+		"StatBesideUpdateOfFile":      {knownissue.AllowFailure, "the change time is", testStatBesideUpdateOfFile},
+		"IOUringAppendWithoutEntry":   {knownissue.ExpectFailure, "the content is", testIOUringAppendWithoutEntry},
+		"OffsetAfterAppend":           {knownissue.ExpectFailure, "the offset is 6", testOffsetAfterAppend},
+		"FaultBesideTruncation":       {knownissue.AllowFailure, `content are \(\[0, -7\]`, testFaultBesideTruncation},
+		"PagesOfKilledNode":           {knownissue.ExpectFailure, "loaded the old byte", testPagesOfKilledNode},
+		"PagesAfterManyDirtyOnes":     {knownissue.AllowFailure, "is still readable", testPagesAfterManyDirtyOnes},
+		"Futex":                       {knownissue.AllowFailure, "was not woken", testFutex},
+		"ExchangeKeepsMounts":         {knownissue.ExpectFailure, "is detached", testExchangeKeepsMounts},
+		"NoReplaceError":              {knownissue.ExpectFailure, "returned file exists", testNoReplaceError},
+		"EarlyCachedWrite":            {knownissue.ExpectFailure, "before its lock", testEarlyCachedWrite},
+		"ChmodThroughPathDescriptor":  {knownissue.ExpectFailure, "operation not permitted", testChmodThroughPathDescriptor},
+		"Inotify":                     {knownissue.ExpectFailure, "has no event", testInotify},
+		"DescriptorPath":              {knownissue.ExpectFailure, "the descriptor's path", testDescriptorPath},
 	} {
 		t.Run(name, func(t *testing.T) {
 			issue.mark(t, issue.pattern)
@@ -78,6 +80,14 @@ func testSyncfs(f *fixture) {
 	f.check(unix.Syncfs(int(f.openFile(f.mounts[0].mountpoint, os.O_RDONLY).Fd())))
 	if f.check(unix.Cachestat(uint(sourceFile.Fd()), &unix.CachestatRange{}, &after, 0)); after.Dirty > 0 {
 		f.Errorf("the source has %d dirty pages after syncfs", after.Dirty)
+	}
+}
+
+func testIOUringAppendWithoutEntry(f *fixture) {
+	const zeros = "\x00\x00\x00\x00"
+	content, err := f.writeBesideAppend(zeros, 0, f.newAsynchronousWriter("io_uring_erased", 0, unix.RWF_APPEND))
+	if err == nil && content != "old"+zeros+"new" {
+		f.Errorf("the content is %q", content)
 	}
 }
 

@@ -23,7 +23,6 @@ func TestUntraceableCallerLimit(t *testing.T) {
 		run     func(f *fixture, runLine func(string) error)
 	}{
 		"LockFromEnd": {knownissue.ExpectFailure, "BlockingIOError", checkLockFromEnd},
-		"NoAppend":    {knownissue.AllowFailure, "oldnew", checkNoAppend},
 		"OldMode":     {knownissue.AllowFailure, "AssertionError", checkModeOfUnopenedFile},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -58,15 +57,6 @@ func checkStalledAppend(f *fixture, runLine func(string) error) {
 	f.writeFile(f.mounts[1].getPath("log"), "other")
 	if unlock(); f.waitForResult(result) == nil {
 		f.expectContent(f.mounts[1].getPath("log"), "othernew")
-	}
-}
-
-// The request equals that of an append to a shared log, which must succeed.
-func checkNoAppend(f *fixture, runLine func(string) error) {
-	f.check(runLine(`log = os.open("log", os.O_CREAT | os.O_WRONLY | os.O_APPEND)`))
-	f.writeFile(f.mounts[1].getPath("log"), "old")
-	if runLine(fmt.Sprintf(`os.pwritev(log, [b"new"], 0, %d)`, unix.RWF_NOAPPEND)) == nil {
-		f.expectContent(f.mounts[1].getPath("log"), "new")
 	}
 }
 
