@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -82,34 +83,30 @@ func queryRelatives(ctx context.Context, client *loftlock.Client, target loftloc
 	return found, err
 }
 
-// findJobLockspace returns the lockspace of the innermost exported job that holds one of members, or "". Its error wraps
-// ErrDeadlock if such a job holds one in a conflicting mode that does not cover the member's.
-func findJobLockspace(ctx context.Context, client *loftlock.Client, members ...loftlock.SetMember) (lockspace string, err error) {
-	if os.Getenv(jobVariable) == "" {
-		return "", nil
-	}
-	for index := 0; index < len(members); index++ {
-		member := members[index]
-		if lockspace != "" {
-			member.Resource.Lockspace = lockspace
-		}
+// findJobLockspace returns the lockspace of the innermost exported job that holds member, or "". Its error wraps
+// ErrDeadlock if such a job holds it in a conflicting mode that does not cover the member's.
+func findJobLockspace(ctx context.Context, client *loftlock.Client, member loftlock.SetMember) (lockspace string, err error) {
+	for os.Getenv(jobVariable) != "" {
 		found, err := queryRelatives(ctx, client, member.Resource)
-		for ; err == nil && !found.isComplete; found, err = queryRelatives(ctx, client, member.Resource) {
-			if err := sleepContext(ctx, holderQueryInterval); err != nil {
-				return "", err
+		if err == nil && !found.isComplete {
+			if err = sleepContext(ctx, holderQueryInterval); err == nil {
+				continue
 			}
 		}
 		if err != nil {
 			return "", err
 		}
-		for _, holder := range slices.DeleteFunc(found.ancestorHolders, func(holder loftlock.LockEntry) bool { return !isExportedJob(holder.PID) }) {
-			if holder.Mode.Covers(member.Mode) && formatJobLockspace(holder) != lockspace {
-				lockspace, index = formatJobLockspace(holder), -1
-				break
-			} else if holder.Mode.ConflictsWith(member.Mode) {
-				return "", newJobDeadlockError(holder)
-			}
+		index := slices.IndexFunc(found.ancestorHolders, func(holder loftlock.LockEntry) bool {
+			return isExportedJob(holder.PID) && formatJobLockspace(holder) != lockspace &&
+				(holder.Mode.Covers(member.Mode) || holder.Mode.ConflictsWith(member.Mode))
+		})
+		if index < 0 {
+			break
+		} else if holder := found.ancestorHolders[index]; !holder.Mode.Covers(member.Mode) {
+			return "", newJobDeadlockError(holder)
 		}
+		lockspace = formatJobLockspace(found.ancestorHolders[index])
+		member.Resource.Lockspace = lockspace
 	}
 	return lockspace, nil
 }
@@ -118,13 +115,26 @@ func newJobDeadlockError(holder loftlock.LockEntry) error {
 	return fmt.Errorf("%w: the enclosing job, process %d, holds a weaker lock that conflicts with this one", loftlock.ErrDeadlock, holder.PID)
 }
 
-// findJobLockspace is the function of that name for the names that identify the file.
-func (r *Resolution) findJobLockspace(ctx context.Context, client *loftlock.Client, kind loftlock.Kind, mode loftlock.Mode) (string, error) {
-	members := []loftlock.SetMember{{Resource: r.pathNames[0].Resource(kind), Mode: mode}}
-	if r.inodeName.Name != "" {
-		members = append(members, loftlock.SetMember{Resource: r.inodeName.Resource(kind), Mode: mode})
+// findJobLockspaces returns the lockspace of each name that an exported job holds, by the name's text. If it holds the path,
+// the other spellings of that follow, since another job's waiter may hold one.
+func (r *Resolution) findJobLockspaces(ctx context.Context, client *loftlock.Client, kind loftlock.Kind, mode loftlock.Mode) (map[string]string, error) {
+	if os.Getenv(jobVariable) == "" {
+		return nil, nil //nolint:nilnil // No name has one.
 	}
-	return findJobLockspace(ctx, client, members...)
+	lockspaces := map[string]string{}
+	for index := len(r.Names) - 1; index >= 0; index-- {
+		name := r.Names[index]
+		lockspace, err := lockspaces[r.pathNames[0].Name], error(nil)
+		if isSpelling := index == 0 || path.IsAbs(name.Name) && !strings.HasPrefix(name.Name, "//"); lockspace == "" || !isSpelling {
+			lockspace, err = findJobLockspace(ctx, client, loftlock.SetMember{Resource: name.Resource(kind), Mode: name.SelectMode(mode)})
+		}
+		if err != nil {
+			return nil, err
+		} else if lockspace != "" {
+			lockspaces[name.Name] = lockspace
+		}
+	}
+	return lockspaces, nil
 }
 
 func sleepContext(ctx context.Context, duration time.Duration) error {

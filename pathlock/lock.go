@@ -24,8 +24,8 @@ type Lock struct {
 	locks      []*loftlock.Lock // one for each of resolution.Names
 	intentions *intentionSet
 	guards     *guardSet
-	// jobLockspace, unless it is empty, replaces the lockspace of each name.
-	jobLockspace string
+	// jobLockspaces replace the lockspaces of the names that an enclosing job holds.
+	jobLockspaces map[string]string
 	// pin is guarded by the mutex of watch.
 	pin      *inodePin
 	watch    pathWatch
@@ -126,14 +126,14 @@ func (l *Lock) acquireNames(
 
 // adoptJob releases all names if next belongs to another enclosing job than they do.
 func (l *Lock) adoptJob(ctx context.Context, next *Resolution, kind loftlock.Kind, mode loftlock.Mode) error {
-	if l.resolution != nil && l.resolution.Path == next.Path && l.resolution.inodeName == next.inodeName {
+	if l.resolution != nil && slices.Equal(l.resolution.Names, next.Names) {
 		return nil
 	}
-	lockspace, err := next.findJobLockspace(ctx, l.client, kind, mode)
-	if err != nil || lockspace == l.jobLockspace {
+	lockspaces, err := next.findJobLockspaces(ctx, l.client, kind, mode)
+	if err != nil || maps.Equal(lockspaces, l.jobLockspaces) {
 		return err
 	}
-	l.jobLockspace = lockspace
+	l.jobLockspaces = lockspaces
 	return l.releaseNames(ctx)
 }
 
@@ -143,7 +143,7 @@ func (l *Lock) acquireNextName(ctx context.Context, kind loftlock.Kind, mode lof
 		request = l.requestPossibleLink
 	}
 	target := name.Resource(kind)
-	target.Lockspace = cmp.Or(l.jobLockspace, target.Lockspace)
+	target.Lockspace = cmp.Or(l.jobLockspaces[name.Name], target.Lockspace)
 	granted, err := request(ctx, target, name.SelectMode(mode), options)
 	if err != nil {
 		return fmt.Errorf("name %q: %w", name.Name, err)

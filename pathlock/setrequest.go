@@ -126,7 +126,7 @@ func (s *setRequest) resolveFiles(ctx context.Context, indexes []int) (hasChange
 		file, next := s.files[index], resolutions[position].withLinks(s.links[index])
 		if file.resolution == nil || !slices.Equal(file.resolution.Names, next.Names) || !slices.Equal(file.resolution.symlinks, next.symlinks) {
 			hasChanged = true
-			if file.jobLockspace, err = next.findJobLockspace(ctx, s.client, s.members[index].Kind, s.members[index].Mode); err != nil {
+			if file.jobLockspaces, err = next.findJobLockspaces(ctx, s.client, s.members[index].Kind, s.members[index].Mode); err != nil {
 				return false, s.newError(index, err)
 			}
 		}
@@ -237,7 +237,7 @@ func (s *setRequest) lockNames(ctx context.Context) (grantedIndexes []int, err e
 		for nameIndex, name := range file.resolution.Names {
 			member := &s.members[index]
 			requested, s.owners = append(requested, session.SetMember{
-				Lockspace: cmp.Or(file.jobLockspace, name.Lockspace), Name: name.Name, Kind: session.Kind(member.Kind),
+				Lockspace: cmp.Or(file.jobLockspaces[name.Name], name.Lockspace), Name: name.Name, Kind: session.Kind(member.Kind),
 				Mode:           session.Mode(name.SelectMode(member.Mode)),
 				MayBeMountName: nameIndex > 0,
 			}), append(s.owners, index)

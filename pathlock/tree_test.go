@@ -223,6 +223,10 @@ func testTreeAdmitsDescendants(f *fixture) {
 		expect 65 $L run -s --tree a $L run a/comp true
 		expect 65 $L run -s --tree a $L run a true
 
+		# The job holds the file, but not its new path.
+		touch first
+		expect 9 $L run --tree first -c 'mv first second; $L run second -c "rm second; env -u LOFTLOCK_JOBS $L run -n -E9 second true"'
+
 		# A copy of the environment does not make a process a descendant.
 		mkfifo jobs end
 		$L run --tree a -c 'echo "$LOFTLOCK_JOBS" > jobs; cat end' &

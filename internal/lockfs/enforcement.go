@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"sync"
@@ -371,6 +372,29 @@ func (e *enforcer) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name str
 func (e *enforcer) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
 	call := e.newCall(cancel, &in.InHeader, true).addChangedName(in.NodeId, oldName).addChangedName(in.Newdir, newName)
 	return call.run(nil, func() fuse.Status { return e.fileSystem.Rename(cancel, in, oldName, newName) })
+}
+
+// inheritedAccessTimeout bounds the delay of a new mount process by coverInheritedHandles.
+const inheritedAccessTimeout = 10 * time.Second
+
+// coverInheritedHandles takes the access locks of the files that a predecessor without enforcement has opened. It needs the closed gate.
+func (fs *fileSystem) coverInheritedHandles(handles []savedHandle) {
+	ctx, cancel := context.WithTimeout(fs.lifetime, inheritedAccessTimeout)
+	defer cancel()
+	uncoveredCount := 0
+	for _, saved := range handles {
+		header := fuse.InHeader{Caller: fuse.Caller{Pid: saved.ThreadID}}
+		call := (&enforcer{fileSystem: fs}).newCall(nil, &header, saved.AccessMode != unix.O_RDONLY).addNode(saved.NodeID)
+		call.access.Files, call.access.PassesWaiters = nil, true
+		if hold, err := fs.accessLocks.TryHold(ctx, call.access); err == nil {
+			hold.KeepForHandle(saved.ID)
+		} else {
+			uncoveredCount++
+		}
+	}
+	if uncoveredCount > 0 {
+		fs.warn(fmt.Sprintf("enforced tree locks will not wait for %d files that were opened before this process started", uncoveredCount))
+	}
 }
 
 // getEntryAccessName returns the access name of the entry that leads to target. For the root it is that of a mount

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/testprocess"
@@ -311,7 +312,7 @@ func testAncestorOfEnforcedLockKeepsItsName(f *fixture) {
 	for _, arguments := range [][]string{{"--enforce", "ancestor/shot/frame"}, {"--tree", "ancestor/shot"}} {
 		job := f.startJob(1, arguments...)
 		job.runLine("mv ancestor moved && mv moved ancestor")
-		outsider.runLine("is_busy mv ancestor moved && is_busy mv ancestor/shot ancestor/moved")
+		outsider.runLine("is_busy mv ancestor moved && is_busy mv ancestor/shot ancestor/moved && is_busy rmdir ancestor/shot")
 		job.finish()
 	}
 	outsider.runLine("mv ancestor moved")
@@ -347,4 +348,16 @@ func TestEnforcedLockOutlastsRestarts(t *testing.T) {
 	job.runLine("printf w >> shot/frame")
 	job.finish()
 	f.waitForResults(results...)
+}
+
+func TestJobCanFlockItsEnforcedFile(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "flock within the job returned")
+	f := newFixture(t, localcluster.Options{})
+	f.writeFile(f.mounts[0].getPath("file"), "")
+	job := f.startJob(1, "--enforce", "file")
+	if err := f.waitForResult(job.startLine("flock -n file true")); err != nil {
+		t.Errorf("flock within the job returned %v", strings.TrimSpace(err.Error()))
+	}
+	job.finish()
 }

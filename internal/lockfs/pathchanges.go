@@ -30,6 +30,7 @@ type pathChange struct {
 }
 
 // move is a file that gets a name. source has no parent for a new link, and file is nil for a new symbolic link.
+// destination has none for the removal of a directory, or of one of a file's several links.
 type move struct {
 	file                *node
 	source, destination entryName
@@ -89,6 +90,11 @@ func (c *entryChange) applyBesidePathLocks() error {
 			moves, removed = append(moves, move{last.child, last.entryName, first.entryName, first.child}), append(removed, last.child)
 		}
 	}
+	var stat unix.Statx_t
+	if victim := removed[0]; victim != nil && !isSymlink(victim) && (victim.isDirectory() ||
+		unix.Statx(victim.descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_NLINK, &stat) == nil && stat.Nlink > 1) {
+		moves = append(moves, move{file: victim, source: last.entryName})
+	}
 	return c.fs.runPathChange(c.from, moves, removed, c.apply)
 }
 
@@ -147,6 +153,14 @@ func (c *pathChange) getEntryResource(name entryName) loftlock.Resource {
 	return c.getResource(formatEntryName(name.parent.inode, name.name), loftlock.Write)
 }
 
+// getPathResource has no name for the zero entryName.
+func (c *pathChange) getPathResource(name entryName) loftlock.Resource {
+	if name.parent == nil {
+		return loftlock.Resource{}
+	}
+	return c.getResource(c.getPathNames(name)[1], loftlock.Write)
+}
+
 // getPathNames returns the names of the path of name in both families.
 func (c *pathChange) getPathNames(name entryName) []string {
 	c.fs.mutex.Lock()
@@ -192,11 +206,22 @@ func (c *pathChange) checkSymlinkRemoval(link *node) error {
 }
 
 func (c *pathChange) checkMove(m move) error {
-	holders, err := c.listPathHolders(c.getEntryResource(m.destination), c.getEntryResource(m.source))
+	if m.destination.parent == nil && m.file.isDirectory() {
+		return c.checkAnchors(m.source)
+	}
+	// A holder whose directory was missing lacks the entry, and one whose directory has been renamed the path.
+	targets := []loftlock.Resource{
+		c.getEntryResource(m.destination), c.getPathResource(m.destination), c.getEntryResource(m.source), c.getPathResource(m.source),
+	}
+	holders, err := c.listPathHolders(targets...)
 	if err != nil {
 		return err
 	}
-	arriving, leaving := holders[0], holders[1]
+	arriving, leaving := mergeHolders(holders[0], holders[1]), mergeHolders(holders[2], holders[3])
+	isArrivingAtPath, leftName := len(holders[1]) > 0, targets[2]
+	if len(holders[2]) == 0 {
+		leftName = targets[3]
+	}
 	if m.file == nil || isSymlink(m.file) {
 		return c.checkSymlinkArrival(m, arriving)
 	}
@@ -234,14 +259,20 @@ func (c *pathChange) checkMove(m move) error {
 		c.outdated = append(c.outdated, proxy)
 	case len(fileHolders) > 0:
 	case len(arriving) == 0:
-		return c.addProxy(m.file.inode, c.getEntryResource(m.source), leaving)
-	case m.source.parent == nil:
-		// The search for hard links misses a holder whose directory has been renamed.
-		if holders, err = c.listPathHolders(c.getResource(c.getPathNames(m.destination)[1], loftlock.Write)); err == nil && len(holders[0]) == 0 {
-			return c.addProxy(m.file.inode, c.getEntryResource(m.destination), arriving)
-		}
+		return c.addProxy(m.file.inode, leftName, leaving)
+	case m.source.parent == nil && !isArrivingAtPath: // The search for hard links misses a holder whose directory has been renamed.
+		return c.addProxy(m.file.inode, targets[0], arriving)
 	}
-	return err
+	return nil
+}
+
+// mergeHolders adds the holders of a second name that do not hold the first.
+func mergeHolders(first, second []loftlock.LockEntry) []loftlock.LockEntry {
+	second = slices.Clone(second)
+	for _, holder := range first {
+		second = removeMatchingHolder(second, holder)
+	}
+	return slices.Concat(first, second)
 }
 
 // removeWaiters removes the holders of an entry that wait for its file, which may be nil. They resolve their paths again.
@@ -268,18 +299,23 @@ func (c *pathChange) checkSymlinkArrival(m move, arriving []loftlock.LockEntry) 
 	return err
 }
 
-// checkDirectoryMove compares the locks below the two paths.
-func (c *pathChange) checkDirectoryMove(m move) error {
+// checkAnchors refuses to take a directory from another job's tree lock or enforced lock at or below it.
+func (c *pathChange) checkAnchors(directory entryName) error {
 	var anchors []loftlock.Resource
-	for _, pathName := range c.getPathNames(m.source) {
+	for _, pathName := range c.getPathNames(directory) {
 		anchors = append(anchors, c.getResource(resource.FormatTreeName(pathName), loftlock.Write))
 	}
-	// A tree lock or an enforced lock would lose its files, or its path.
 	holders, err := c.listPathHolders(anchors...)
-	if err != nil {
-		return err
-	} else if slices.ContainsFunc(slices.Concat(holders...), func(holder loftlock.LockEntry) bool { return !c.isOwn(holder) }) {
+	if err == nil && slices.ContainsFunc(slices.Concat(holders...), func(holder loftlock.LockEntry) bool { return !c.isOwn(holder) }) {
 		return unix.EBUSY
+	}
+	return err
+}
+
+// checkDirectoryMove compares the locks below the two paths.
+func (c *pathChange) checkDirectoryMove(m move) error {
+	if err := c.checkAnchors(m.source); err != nil {
+		return err
 	}
 	leaving, err := c.listHoldersBelow(m.source)
 	if err != nil || len(leaving) == 0 {
@@ -296,7 +332,7 @@ func (c *pathChange) checkDirectoryMove(m move) error {
 	nodes := map[uint32]bool{}
 	for _, holder := range leaving {
 		if err == nil && holder.Mode == loftlock.PR && !nodes[holder.Node] {
-			nodes[holder.Node], err = true, c.coverLinkedFiles(m.source, holder.Node)
+			nodes[holder.Node], err = true, c.coverMovedFiles(m.source, holder.Node)
 		}
 	}
 	return err
@@ -305,9 +341,9 @@ func (c *pathChange) checkDirectoryMove(m move) error {
 // maxListedCount is the highest value of loftlock.LockFilter.Limit.
 const maxListedCount = 4096
 
-// coverLinkedFiles adds a proxy for each file with several links that a client of node has locked below directory. The
-// search for hard links finds a holder by its path, which the move ends.
-func (c *pathChange) coverLinkedFiles(directory entryName, node uint32) error {
+// coverMovedFiles adds a proxy for each file that a client of node has locked below directory, unless the holder's entry
+// name still covers it. That fails for a file with several links, whose holders are searched by their paths.
+func (c *pathChange) coverMovedFiles(directory entryName, node uint32) error {
 	var listing loftlock.LockListing
 	pathName := c.getPathNames(directory)[1]
 	if err := c.fs.runQuery(c.ctx, func() (err error) {
@@ -322,8 +358,17 @@ func (c *pathChange) coverLinkedFiles(directory entryName, node uint32) error {
 		var stat unix.Statx_t
 		relativePath, isBelow := strings.CutPrefix(held.Name, pathName)
 		if held.IsWaiting || !isBelow || readStat(directory.parent.descriptor, directory.name+relativePath, &stat) != nil ||
-			stat.Mode&unix.S_IFMT == unix.S_IFDIR || stat.Nlink < 2 {
+			stat.Mode&unix.S_IFMT == unix.S_IFDIR {
 			continue
+		}
+		var parent unix.Statx_t
+		if stat.Nlink == 1 && readStat(directory.parent.descriptor, path.Dir(directory.name+relativePath), &parent) == nil {
+			holders, err := c.listPathHolders(c.getResource(formatEntryName(parent.Ino, path.Base(relativePath)), loftlock.Write))
+			if err != nil {
+				return err
+			} else if len(holders[0]) > 0 {
+				continue
+			}
 		}
 		if err := c.addProxy(stat.Ino, c.getResource(held.Name, loftlock.Write), []loftlock.LockEntry{held.LockEntry}); err != nil {
 			return err

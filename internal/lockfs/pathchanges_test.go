@@ -94,6 +94,18 @@ func testCreatedFileIsRenamed(f *fixture) {
 	job.finish()
 	shell.runLine("$L run -n created/final true")
 
+	for _, test := range []struct{ locked, change, moved string }{
+		{"a/file", "mkdir a; touch a/file; mv a/file from-a", "from-a"},
+		{"b/file", "mkdir b; touch b/file; mv b c", "c/file"},
+		{"unlinked", "touch unlinked; ln unlinked link; rm unlinked", "link"},
+	} {
+		job = f.startJob(1, "created/"+test.locked)
+		job.runLine("cd created; " + test.change)
+		shell.runLine("$L run -n -E9 created/" + test.moved + " true; [ $? = 9 ]")
+		job.finish()
+		shell.runLine("$L run -w60 created/" + test.moved + " true")
+	}
+
 	job = f.startJob(1, "created/second")
 	job.runLine("cd created; touch second; mv second final")
 	waiter := shell.startLine("$L run created/final true")

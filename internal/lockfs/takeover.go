@@ -196,6 +196,9 @@ func (r *tableRestorer) startServing() {
 	for index, target := range r.state.RetainedInodes {
 		fs.closeAfterUnlock(r.getDescriptor(index), target)
 	}
+	if len(r.state.AccessLocks) == 0 {
+		fs.coverInheritedHandles(r.state.Handles)
+	}
 	fs.gate.open()
 	if !r.isComparable {
 		go fs.gate.runTask(func() { _ = fs.newSourceComparison().registerMount(fs.lifetime) }) // It fails if the mount stops.

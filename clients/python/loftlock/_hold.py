@@ -30,7 +30,7 @@ from ._grant import Grant, release_grants
 from ._handle import LockRequest, wait_or_cancel
 from ._intention import Intentions, list_intentions
 from ._interrupts import mutex, reraise_interrupt, run_atomically
-from ._job import Member, find_file_job, is_in_job
+from ._job import Member, find_job_lockspaces, is_in_job
 from ._links import LinkSearch, add_links
 from ._nameset import NameSet
 from ._options import LockOptions
@@ -86,7 +86,7 @@ class Hold:
         self.requests: list[LockRequest] = []  # one for each name, or for the leading ones
         self.intentions: list[Intentions] = []
         self.guards: list[NameSet] = []  # of `tree` and `enforce`
-        self._job_lockspace = b""  # replaces that of each name, unless it is empty
+        self._job_lockspaces: dict[bytes, bytes] = {}  # of the names that an enclosing job holds
         self._searched_links: tuple[int, int, int] | None = None  # see Resolution.get_links
         self._link_names: dict[bytes, bool] = {}
         self.connection: Connection
@@ -140,9 +140,9 @@ class Hold:
     def _begin_file(self, resolution: Resolution) -> Steps[bool]:
         """Take the intentions and the next name, or return false without any name after a wait."""
         if is_in_job():
-            lockspace = yield from find_file_job(self, resolution, self.options.modes)
-            if lockspace != self._job_lockspace:
-                self._job_lockspace = lockspace
+            lockspaces = yield from find_job_lockspaces(self, resolution, self.options.modes)
+            if lockspaces != self._job_lockspaces:
+                self._job_lockspaces = lockspaces
                 yield from self._release_names(0)
         plan = list_intentions(resolution, _select_intention_mode(self.options.modes.values()))
         if not plan or (self.intentions and self.intentions[0].plan == plan):
@@ -265,7 +265,7 @@ class Hold:
         options = dataclasses.replace(self.options, mode=mode, kind=grant.kind)
         extension = Hold(self.name, options, self.owner, get_current_task() is not None)
         extension.connection, extension.resolution = self.connection, grant._resolution
-        extension._job_lockspace = self._job_lockspace
+        extension._job_lockspaces = self._job_lockspaces
         extension.grants, extension.is_try, extension.deadline = [grant], is_try, deadline
         try:
             yield from extension._acquire_new_names(grant)
@@ -456,7 +456,8 @@ class Hold:
         flags = options.flags | (_wire.FLAG_TRY if self.is_try else 0)
         if connection.holds:  # _check_self_deadlock needs the ticket.
             flags |= _wire.FLAG_REPORT_QUEUED
-        target = _wire.encode_target(modes, self._job_lockspace or name.lockspace, name.name)
+        lockspace = self._job_lockspaces.get(name.name, name.lockspace)
+        target = _wire.encode_target(modes, lockspace, name.name)
         if options.labels:
             options.check_support(connection)
             target = options.encoded_labels + target

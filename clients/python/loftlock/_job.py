@@ -8,7 +8,7 @@ from typing import Any, NamedTuple, Protocol
 from ._client import create_locks_command, request_admin
 from ._connection import Connection
 from ._errors import DeadlockError, Timeout, UnavailableError
-from ._nameset import NameSet
+from ._nameset import RANK_ABSOLUTE, NameSet, get_rank
 from ._path import Resolution
 from ._request import Request
 from ._resource import Kind, Mode
@@ -125,27 +125,41 @@ def is_in_job() -> bool:
     return _JOB_VARIABLE in os.environ
 
 
-def find_job_lockspace(hold: Requester, members: list[Member]) -> Steps[bytes]:
-    """Return the lockspace of the innermost exported job that holds one of `members`, or b""."""
-    lockspace, pending = b"", list(members) if is_in_job() else []
-    while pending:
-        member = pending[-1]._replace(lockspace=lockspace or pending[-1].lockspace)
+def find_job_lockspace(hold: Requester, member: Member) -> Steps[bytes]:
+    """Return the lockspace of the innermost exported job that holds `member`, or b""."""
+    lockspace, is_done = b"", not is_in_job()
+    while not is_done:
         relatives = yield from query_relatives(hold, member)
         if not relatives.is_complete:
             yield from hold.sleep(QUERY_INTERVAL)
             continue
-        pending.pop()
+        is_done = True
         for holder in filter(Holder.is_exported_job, relatives.holders):
             if holder.mode.covers(member.mode) and holder.get_job_lockspace() != lockspace:
-                lockspace, pending = holder.get_job_lockspace(), list(members)
+                lockspace, is_done = holder.get_job_lockspace(), False
+                member = member._replace(lockspace=lockspace)
                 break
             if holder.mode.conflicts_with(member.mode):
                 raise holder.create_deadlock_error()
     return lockspace
 
 
-def find_file_job(hold: Requester, resolution: Resolution, modes: dict[Kind, Mode]) -> Steps[bytes]:
-    """Call `find_job_lockspace` for the names that identify a file."""
-    names = resolution.path_names[:1] + resolution.names[-1:] * bool(resolution.file)
-    members = [Member(*name[:2], kind, mode) for name in names for kind, mode in modes.items()]
-    return find_job_lockspace(hold, members)
+def find_job_lockspaces(
+    hold: Requester, resolution: Resolution, modes: dict[Kind, Mode]
+) -> Steps[dict[bytes, bytes]]:
+    """Return the lockspace of each name that an exported job holds in every kind of `modes`.
+
+    If it holds the path, the other spellings follow, since another job's waiter may hold one.
+    """
+    lockspaces: dict[bytes, bytes] = {}
+    for name in reversed(resolution.names):
+        is_spelling = name is resolution.names[0] or get_rank(name.name) == RANK_ABSOLUTE
+        found = {lockspaces.get(resolution.path_names[0].name, b"")} if is_spelling else {b""}
+        if found == {b""}:
+            found = set()
+            for kind, mode in modes.items():
+                member = Member(name.lockspace, name.name, kind, name.select_mode(mode))
+                found.add((yield from find_job_lockspace(hold, member)))
+        if len(found) == 1 and (lockspace := found.pop()):
+            lockspaces[name.name] = lockspace
+    return lockspaces

@@ -197,7 +197,7 @@ class ScopeRequest:
             for (_, name, lockspace), mode in join_modes(plan[phase]).items():
                 if phase in (_TREE, _ACCESS):
                     member = Member(lockspace, name, kind, mode)
-                    job_lockspaces[name] = yield from find_job_lockspace(hold, [member])
+                    job_lockspaces[name] = yield from find_job_lockspace(hold, member)
                 guard_name = name.replace(b"inode/", b"access/") if phase == _OPEN else name
                 job_lockspace = b"" if phase in (_ANCHOR, _SUMMARY) else job_lockspaces[guard_name]
                 modes[0, name, job_lockspace or lockspace] = mode

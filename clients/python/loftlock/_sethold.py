@@ -28,7 +28,7 @@ from ._grant import Grant
 from ._hold import Hold
 from ._intention import Intentions, format_tree_name, list_intentions
 from ._interrupts import mutex
-from ._job import find_file_job, is_in_job
+from ._job import find_job_lockspaces, is_in_job
 from ._links import add_links
 from ._nameset import Key, NameSet, get_rank, join_modes
 from ._options import LockOptions
@@ -159,8 +159,11 @@ class SetHold(Hold):
         (kind,) = self.options.modes
         for file in files:
             resolution = file.create_resolution()
-            if lockspace := (yield from find_file_job(self, resolution, {kind: file.mode})):
-                file.members = [((*key[:2], lockspace), mode) for key, mode in file.members]
+            lockspaces = yield from find_job_lockspaces(self, resolution, {kind: file.mode})
+            file.members = [
+                ((rank, name, lockspaces.get(name, lockspace)), mode)
+                for (rank, name, lockspace), mode in file.members
+            ]
 
     def _resolve_files(
         self, indexes: Sequence[int], granted: list[SetFile]
