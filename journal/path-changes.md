@@ -29,7 +29,21 @@ The walk of `Valid` stops at a Loftlock mount, whose lookups wait while the daem
 Python's `is_valid` of a path with four components on a local disk rises from 2.3 to 20 µs, on a loaded machine. A release makes the same walk,
 in a cycle of acquisition and release that took 0.9 to 1.5 ms there. Opaque names are unaffected.
 
+## On a mount
+
+The mount sees each change before it happens, so there it prevents what the holder can only report.
+
+| Option | Result |
+|---|---|
+| The change waits for the path locks | Not built. It deadlocks with the holder's own rename |
+| The change try-locks the entries | Not built. Those locks would fail other callers' try-locks, and `flock` would take them for path locks |
+| Lock each file that arrives at a locked path for the holder | Not built. The holder's release would report the mount as a second holder after each atomic save |
+| **Query the holders; refuse two jobs, and lock for the holder only a file that leaves its path** | Chosen |
+
+The mount polls for the end of that holder, and also looks when a failed try-lock passes the file's close barrier. It gives the lock up to a waiter of the holder's own job.
+The first version asked only for entry names, and missed a holder whose directory had been created under the lock.
+
 ## Still open
 
-A holder that locks a missing path, creates the file and renames it has no name for that inode, and sees a missing path before and after.
+Outside a mount, a holder that locks a missing path, creates the file and renames it has no name for that inode, and sees a missing path before and after.
 Creating the file at the grant would close that, but programs rely on the lock creating nothing.

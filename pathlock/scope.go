@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
@@ -247,7 +249,9 @@ func (s *scopeRequest) createPlan(ctx context.Context) (guardPlan, error) {
 			}
 			if s.scope.Enforce && r.IsOnMount() && !checkedMounts[r.volume.loftlockMountpoint] {
 				checkedMounts[r.volume.loftlockMountpoint] = true
-				if _, err := readMountAttribute(r.volume.loftlockMountpoint, accessAttribute); err != nil {
+				if _, err := readMountAttribute(r.volume.loftlockMountpoint, accessAttribute); errors.Is(err, unix.EOPNOTSUPP) {
+					return fmt.Errorf("%w: the mount at %q has --passthrough, so it does not see all reads and mappings", ErrNotEnforceable, r.volume.loftlockMountpoint)
+				} else if err != nil {
 					return fmt.Errorf("%w: %w", ErrNotEnforceable, err)
 				}
 			}

@@ -257,9 +257,9 @@ func (c *accessCall) restartAndWait(call *systemCall, conflict *accesslock.Confl
 	}})
 }
 
-// isExempt is true for the mount's own requests, and for those of unknown nodes.
+// isExempt is true for the mount's own requests, for those of unknown nodes, and where enforced locks are refused.
 func (c *accessCall) isExempt() bool {
-	return len(c.names) == 0 || c.isOwnRequest(c.from.threadID) || c.moves.isOwnThread(c.from.threadID)
+	return len(c.names) == 0 || c.usesPassthrough() || c.isOwnRequest(c.from.threadID) || c.moves.isOwnThread(c.from.threadID)
 }
 
 // run calls operation under the locks. If handle is not nil, they last until the handle that it then has is released.

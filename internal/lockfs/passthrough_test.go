@@ -50,6 +50,7 @@ func TestPassthrough(t *testing.T) {
 		"FsyncShowsModificationTime":  func(f *fixture) { f.expectTimeOfStore((*os.File).Sync) },
 		"LocalDirectReadIntoMapping":  testLocalDirectReadIntoMapping,
 		"IOUringReadWithoutEntry":     testIOUringReadWithoutEntry,
+		"EnforcedLockIsRefused":       func(f *fixture) { f.startJob(1).runLine("$L run --enforce file true 2>&1 | grep 'has --passthrough'") },
 		"MountWithoutOptionIsRefused": func(f *fixture) { f.expectRefusal("differs in --passthrough", f.source) },
 	})
 }

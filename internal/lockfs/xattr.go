@@ -80,6 +80,9 @@ func (fs *fileSystem) getVirtualAttribute(from caller, nodeID uint64, key string
 		case inodeFamily, flockFamily, fcntlFamily:
 			content = fs.lockspace + "\x00" + fs.getResource(key, target, loftlock.Write).Name
 		case "access":
+			if fs.usesPassthrough() { // The mount sees neither the end of a mapping nor a read after its own crash.
+				return unix.EOPNOTSUPP
+			}
 			content = fs.getEntryAccessName(target)
 		case "source":
 			content = fs.source.pathInFileSystem

@@ -125,6 +125,8 @@ def _read_access_name(path: bytes) -> bytes:
     except OSError as error:
         reraise_interrupt(error)
         reason = f"does not report {_ACCESS_ATTRIBUTE} (restart its mount with this version)"
+        if error.errno == errno.EOPNOTSUPP:
+            reason = "is a mount with --passthrough, which does not see all reads and mappings"
         raise _create_refusal(path, f"{reason}: {error.strerror}") from None
 
 
