@@ -72,7 +72,7 @@ func (t *Table) CloseBatch(batch *Batch) {
 func (t *Table) Append(batch *Batch, requestID uint32, held *peer.Replay) (isFull bool) {
 	batch.Payload, batch.requestIDs = held.AppendToBatch(batch.Payload), append(batch.requestIDs, requestID)
 	t.countBatched(held, 1)
-	t.hasNewInput = true
+	t.countArrival()
 	if isFull = batch.Len() >= t.batches.maxCount || len(batch.Payload) >= maxPayloadLength; isFull {
 		t.CloseBatch(batch)
 	}

@@ -14,13 +14,21 @@ const (
 	Cost = 112
 	// DeferredCost is the additional memory of a deferred replay with a ticket.
 	DeferredCost = 20
-	// maxDelayStepCount bounds the steps for which held locks wait for their batches to fill while more arrive.
-	maxDelayStepCount = 32
+	// A batch fills while up to maxDelayCount later replays arrive, unless none does for idleStepCount steps.
+	// So 12,000 groups that a client replays in random order get batches of 20.
+	maxDelayCount = 256 << 10
+	idleStepCount = 8
 )
 
 type record struct {
 	wire.Replay
 	isDeferred bool
+}
+
+// delayedRequest is a deferred replay of held locks, with the value of Table.arrivalCount at its deferral.
+type delayedRequest struct {
+	request      arena.Cell
+	arrivalCount uint32
 }
 
 // Table holds the replays of one node.
@@ -32,13 +40,12 @@ type Table struct {
 	// waiters holds the deferred requests with a ticket by the kind that they wait for, and held those without one.
 	// Their cells may have been freed or reused.
 	waiters [resource.KindCount]container.Heap[arena.Cell]
-	held    container.Queue[arena.Cell]
+	held    container.Queue[delayedRequest]
 	// waiterCount is the number of deferred requests with a ticket.
 	waiterCount int
-	// The first dueCount items of held are submitted at once. The others have waited for at most delayStepCount steps.
-	dueCount, delayStepCount int
-	// hasNewInput is set if a replay has arrived since the last step.
-	hasNewInput bool
+	// arrivalCount counts the replays, modulo 2³², and stepCount the steps since the last, up to idleStepCount.
+	arrivalCount uint32
+	stepCount    int
 	// hasNewSeal is set from the arrival of a seal until each submitted replay is adopted or, after a redirection, deferred again.
 	// No waiter is submitted meanwhile, since it would reach a child ahead of those.
 	hasNewSeal bool
@@ -47,7 +54,7 @@ type Table struct {
 
 // NewTable returns an empty table that adds its size to heapBytes. A batch takes at most maxBatchCount replays.
 func NewTable(heapBytes *int, maxBatchCount int) Table {
-	t := Table{heapBytes: heapBytes, held: container.NewQueue[arena.Cell](heapBytes), batches: batchTable{maxCount: maxBatchCount}}
+	t := Table{heapBytes: heapBytes, held: container.NewQueue[delayedRequest](heapBytes), batches: batchTable{maxCount: maxBatchCount}}
 	for kind := range t.waiters {
 		t.waiters[kind] = container.NewHeap[arena.Cell](heapBytes)
 	}
@@ -62,9 +69,12 @@ func (t *Table) Add(request arena.Cell, replay *wire.Replay) {
 	if t.records == nil {
 		t.records = make(map[arena.Cell]record)
 	}
-	t.records[request], t.hasNewInput = record{Replay: *replay}, true
+	t.records[request] = record{Replay: *replay}
+	t.countArrival()
 	*t.heapBytes += Cost
 }
+
+func (t *Table) countArrival() { t.arrivalCount, t.stepCount = t.arrivalCount+1, 0 }
 
 // Find returns the replay of a request that has not been adopted.
 func (t *Table) Find(request arena.Cell) (replay wire.Replay, isFound bool) {
@@ -94,7 +104,7 @@ func (t *Table) Defer(request arena.Cell) {
 	deferred := t.records[request]
 	deferred.isDeferred = true
 	if t.records[request] = deferred; deferred.Ticket == 0 {
-		t.held.Push(request)
+		t.held.Push(delayedRequest{request, t.arrivalCount})
 		return
 	}
 	t.waiters[deferred.Kind].Push(deferred.Ticket, request)
@@ -128,7 +138,7 @@ func (t *Table) IsFinished() bool { return t.hasEnded && t.IsEmpty() }
 
 // FreeMemory takes a table that IsFinished.
 func (t *Table) FreeMemory() {
-	t.records, t.batches, t.dueCount = nil, batchTable{}, 0
+	t.records, t.batches = nil, batchTable{}
 	t.held.Clear()
 	for kind := range t.waiters {
 		t.waiters[kind].Clear()
@@ -146,15 +156,16 @@ func (t *Table) canSubmitWaiters() bool {
 
 // SubmitDeferred passes deferred requests to submit while the work budget of cells lasts. It is called once in each step.
 //
-// Held locks wait for the first step without a new replay, so batches are the larger the busier the node is. A waiter holds the kinds
+// Held locks wait for a pause in the arrivals, so batches are the larger the busier the node is. A waiter holds the kinds
 // before the one that it waits for. So the last kind comes first, or a child without records would grant those kinds to their waiters.
 func (t *Table) SubmitDeferred(cells *arena.Arena, submit func(request arena.Cell)) {
-	if t.delayStepCount++; !t.hasNewInput || t.delayStepCount >= maxDelayStepCount {
-		t.dueCount, t.delayStepCount = t.held.Len(), 0
-	}
-	for t.hasNewInput = false; t.dueCount > 0 && cells.HasWorkBudget(); cells.AddWork(1) {
-		t.dueCount--
-		if request := t.held.Pop(); t.records[request].Ticket == 0 && t.Undefer(request) {
+	t.stepCount = min(t.stepCount+1, idleStepCount)
+	isIdle := t.stepCount == idleStepCount
+	for cells.AddWork(1); t.held.Len() > 0 && cells.HasWorkBudget(); cells.AddWork(1) {
+		if !isIdle && t.arrivalCount-t.held.GetFirst().arrivalCount < maxDelayCount {
+			break
+		}
+		if request := t.held.Pop().request; t.records[request].Ticket == 0 && t.Undefer(request) {
 			submit(request)
 		}
 	}

@@ -86,21 +86,24 @@ func TestSealHoldsWaitersBackUntilTheSubmittedOnesAreAnswered(t *testing.T) {
 	tested.expectStep(1, 2)
 }
 
-func TestBatchIsSubmittedInTheFirstStepWithoutInput(t *testing.T) {
+func TestBatchIsSubmittedOnceNoReplayArrives(t *testing.T) {
 	tested := newTestTable(t, 4)
 	batch := tested.deferLeader(7, 1)
-	tested.expectStep()
-	tested.Append(batch, 50, newHeldReplay(2, "a"))
-	tested.expectStep()
+	for range 2 {
+		tested.Append(batch, 50, newHeldReplay(2, "a"))
+		for range idleStepCount - 1 {
+			tested.expectStep()
+		}
+	}
 	tested.expectStep(1)
 }
 
-func TestSteadyInputDelaysABatchForABoundedNumberOfSteps(t *testing.T) {
-	tested := newTestTable(t, 2*maxDelayStepCount)
-	batch := tested.deferLeader(7, 1)
-	for range maxDelayStepCount - 1 {
-		tested.expectStep()
-		tested.Append(batch, 0, newHeldReplay(2, "a"))
+func TestSteadyInputDelaysABatchForABoundedNumberOfReplays(t *testing.T) {
+	tested := newTestTable(t, 4)
+	tested.deferLeader(7, 1)
+	tested.deferLeader(8, 2)
+	for range maxDelayCount - 1 {
+		tested.Add(3, new(wire.Replay))
 	}
 	tested.expectStep(1)
 }
