@@ -31,7 +31,8 @@ type heldReplay struct {
 	// hasEnded is set once no more answers are read.
 	hasEnded bool
 
-	// nextIndex is the first record that is not sent. unansweredCount includes the replays that are being written.
+	// nextIndex is the position, in the order of the replay, of the first record that is not sent.
+	// unansweredCount includes the replays that are being written.
 	nextIndex       uint32
 	unansweredCount int
 	// refusedKeys are sent again after retryDelay.
@@ -41,6 +42,8 @@ type heldReplay struct {
 
 // heldEncoder encodes replays of held locks.
 type heldEncoder struct {
+	// order is the result of sortRecords.
+	order       []uint32
 	output      []byte
 	replayCount int
 	message     wire.Request
@@ -122,9 +125,9 @@ func (h *heldReplay) hasUnsent(recordCount uint32) bool {
 
 // sendHeldLocks runs until held.hasEnded. After a refusal it waits for all answers, and then for the retry hint.
 func (p *replayer) sendHeldLocks(held *heldReplay, connection io.Writer, recordCount uint32) {
+	encoder := heldEncoder{order: p.client.sortRecords(recordCount)}
 	held.mutex.Lock()
 	defer held.mutex.Unlock()
-	var encoder heldEncoder
 	for !held.hasEnded {
 		switch delay := held.retryDelay; {
 		case !held.hasUnsent(recordCount), held.unansweredCount >= replayWindowCount, delay > 0 && held.unansweredCount > 0:
@@ -163,8 +166,13 @@ func (p *replayer) encodeBatch(encoder *heldEncoder, refusedKeys []uint32, first
 		p.encodeHeldLocks(encoder, key)
 	}
 	endIndex = min(firstIndex+replayBatchCount, p.paused.recordCount)
-	for index := firstIndex; index < endIndex; index++ {
-		var kinds uint32
+	for position := firstIndex; position < endIndex; position++ {
+		index, kinds := position, uint32(0)
+		if encoder.order != nil {
+			if index = encoder.order[position]; position%prefetchCount == 0 {
+				c.records.prefetchRecords(encoder.order[position:min(position+prefetchCount, endIndex)])
+			}
+		}
 		for kind, lock := range &c.records.getRecord(index).locks {
 			switch {
 			case lock == nil:

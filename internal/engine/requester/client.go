@@ -42,7 +42,8 @@ func (r *Requester) rejectRequest(id SessionID, request *wire.Request, reason er
 }
 
 func (r *Requester) checkRequestID(id SessionID, request *wire.Request) error {
-	if r.findRequest(id, request.ID) != 0 {
+	// The replay of a held lock may get no request, so its ID is not checked either.
+	if (request.Replay == nil || request.Replay.Ticket != 0) && r.findRequest(id, request.ID) != 0 {
 		return fmt.Errorf("request ID %d is already in use", request.ID)
 	}
 	return nil

@@ -82,6 +82,9 @@ func (p *Replayer) handleAdopted(sender view.MemberID, message peer.Adopted) {
 	}
 	p.reserveRequests(leader.binding, -int(message.Count))
 	var held peer.Replay
+	for rest := batch.Payload; len(rest) > 0; r.Cells.Prefetch(arena.Cell(held.Acquisition.Items[0].LockID), int(held.Acquisition.ItemCount)) {
+		rest, _ = held.ReadFromBatch(rest)
+	}
 	for range message.Count {
 		requestID := p.table.TakeFirst(batch, &held)
 		var locks [resource.KindCount]arena.Cell
