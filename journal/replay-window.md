@@ -1,22 +1,57 @@
-# The window of a replay
+# Replaying a million locks
 
 ## Problem
 
-A daemon with 1.25 million locks stopped its clients for 23 s when half of the masters were 40 ms away. The Go client kept 3,584 replays unanswered, which allows 90,000 a second there.
+A daemon with 1.25 million locks stopped its clients for 2.5 s, and for 23 s when half of the masters were 40 ms away. The target is 1 s, or 2 s at that distance.
 
-## Change
+## Roofline
 
-The daemon already counts a replay as in flight for only 5 to 10 ms, so its own window follows the round trip. The other limits now let it:
+The exit, the start, the join and the predecessor's removal take 0.15 s, or 0.7 s at 40 ms. The rest runs on the successor's event loop. For each lock it must
+read a frame of 100 bytes, hash a name, fill a cell, and write 14 bytes to a master and 24 to the client. That is about 0.2 µs, or 0.25 s in all. It took 1.7 µs:
+22% in system calls, 10% in the map of replays, 20% in request records and 8% in the daemon's table of requests. The masters spent half of their time in the cache misses of `FindLock`.
 
-- The Go client has up to 131,072 replays unanswered, and sends them from a second goroutine. With one goroutine it could write only after an answer had arrived.
-- Below its shed watermark, the daemon takes one replay for each 16 KiB of its cap, and indexes their IDs without hashing.
-- A successor's links have a whole part of their memory as credit for requests, up to 2 MiB in place of 128 KiB.
+## The window
 
-The wait was 6.0, 6.6 and 7.0 s in three runs, on cores that other work kept 65 to 85% busy. The successor used a whole core throughout, mostly with 7,000 to 20,000 replays unanswered.
-Without the delay, the same machine needed 3.4 to 5.8 s. So the round trip is no longer the limit. The three changes were not measured one by one.
+The Go client kept 3,584 replays unanswered, which allows 90,000 a second at 40 ms. It now sends from a second goroutine, and a successor's links have up to 2 MiB of credit.
+That alone gave 6.0 to 7.0 s at 40 ms. The daemon now takes one replay for each 4 KiB of its cap, and applies no limit on their rate, so their number follows the round trip.
 
 ## One message for each group
 
-Not built. The successor's profile is flat: 28% in system calls, about 10% in the map of replays, 15% in request records, 8% in the daemon's table of requests, and under 8% in encoding
-and decoding the peer messages. A peer message for each group would save only the last. Halving the time needs a batch in the client protocol as well, and lock records without a request each,
-for which a new generation, a redirection and a closed session would each need a second path. Marking the locks as held before their adoption is simpler, but a collection could then import a lock that no master has checked.
+| Option | Outcome |
+|---|---|
+| Lock records without requests, and a batch with its own lookups, repetitions and redirections | Not built. Each of those would exist twice |
+| Mark the locks as held before their adoption | Not built. A collection could import a lock that no master has checked |
+| A batch in the client protocol | Not built. By the profile it would halve the remaining time, but only for new clients, and mounts, proxies and the check for invented locks all need single requests |
+| The first lock's request carries the others | Chosen. It has one answer for the adopted ones. Any other lock gets a request of its own and takes the old path |
+
+The successor's CPU time, for groups of 100 frames on five daemons. Other work kept the cores busy, which slows all rows by half or more and by varying amounts, so compare only within a row.
+
+| Change | Before | After |
+|---|---|---|
+| Batches, and prefetching at the master | 2.1, 2.4 s | 1.7, 1.7 s |
+| No table of requests in the daemon, reads of 128 KiB, no allocation in the client | 1.7, 1.7 s | 1.45, 1.45 s |
+| All changes | 3.5, 3.6 s | 1.6, 1.6 s |
+| All changes, directories of 30 files | 4.4, 4.8 s | 1.7, 2.2 s |
+| All changes, one directory of 1.25 million files | 5.7, 5.9 s | 6.8, 7.0 s |
+
+The last row gains nothing. Its replays reach each level of fragments before that is sealed, and are then redirected one by one.
+
+## Locks in random order
+
+A client that has reused its records replays them scattered over its groups. The old path then took 4.0 and 4.6 s.
+
+| Version | Successor's CPU time |
+|---|---|
+| A batch is sent in the first step without input | 5.9, 6.6 s. Batches had about one lock, and the larger window left the cache |
+| It waits for 256,000 later replays, or for 8 steps without input | 3.5, 3.7 s |
+| The Go client also sorts its records by group, if a sample shows them scattered | 1.5 to 1.6 s, for 0.8 s more in the client |
+
+## What failed
+
+A proxy counted its unanswered replays in the table that they had left, and sent its conversions too early. And the client's sender could still be inside its last write when the next one began.
+
+## Left
+
+At 40 ms, with 12 daemons on cores that were 87% busy, the longest wait was 2.9 s. Without a delay, five daemons needed 1.7 to 2.2 s beside that load. Neither meets the target.
+
+A crash during a replay and a replay beside a pending fence are unchanged. Both depend on a node having one predecessor, which leaves the view as a whole.
