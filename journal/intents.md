@@ -32,6 +32,19 @@ A cluster without racks and workers keeps the old claim, so its steady figures c
 
 What still waits are writers in groups that the rack reads, and the next editor of a shot that the rack was editing. Serving those needs a message to another rack before each of its grants.
 
+## Real daemons
+
+Other work kept the cores 75 to 86% busy. "Before" has shard backups. Each figure is one run, and gives the survivors' non-conflicting requests that waited over 1.5 s.
+
+| Failure | Before | After |
+|---|---|---|
+| 11 of 48 nodes in one rack lose power | 11.2% | 0.0, 0.0% |
+| The same with fences of 45 s | 13.0%, without backups | 0.1% |
+| The same nodes without `rack` | 18.8%, without backups | 17.7% |
+| `bench --scenario rack-loss --nodes 16 --resources 500000 --rate 8000 --names mixed --duration 18s` | 3.1, 4.4% | 0.54, 0.54% |
+
+Giving a cluster without labels the read-only claim and `AnyWrites` changed its 17.7% to 17.3%, since shards lose both copies there. So it does not pay for them.
+
 ## What failed
 
 - **A read-only claim that ends for good.** With only the first request and the activation, 8.7% waited in seed 1, since overwrites soon reached most groups. Up to four attempts now follow a write.

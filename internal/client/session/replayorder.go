@@ -80,6 +80,8 @@ func (c *Client) areRecordsScattered(recordCount uint32) bool {
 }
 
 // prefetchRecords starts to load the records with the given indexes, their frames and their locks.
+//
+//nolint:gosec // A prefetch only takes the addresses.
 func (t *recordTable) prefetchRecords(indexes []uint32) {
 	for _, index := range indexes {
 		cpucache.Prefetch(unsafe.Pointer(t.getRecord(index)), int(unsafe.Sizeof(lockRecord{})))
