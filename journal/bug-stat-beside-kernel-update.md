@@ -16,4 +16,7 @@ Opening the directory by its handle also expires its entry, so the next path wal
 **What remains.** The window of about 1 µs stays for files, whose own `stat` can wait for pages, for another node's changes, for a mount by another user, and for the first request of a second thread.
 Only a mount that caches no attributes would close it, and each component of a path would then cost a request.
 
+`TestCacheBesideReplyInTransit` met that window after another node's change, once in 30 loaded runs and once in 18,000 rounds with six readers, where the next call was right 3 µs later.
+Its deciding `stat` now overlaps no other, and 18,000 such rounds passed.
+
 **Tests.** `TestStatBesideUpdateOfDirectory` failed in 5 of 5 runs without the fix. `TestKernelLimit/StatBesideUpdateOfFile` shows what remains.

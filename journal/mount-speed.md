@@ -99,6 +99,9 @@ Requests of NFS 4.2 in `test/guest/nfs-semantics.sh`, one run each on Linux 6.1.
 | Write 2 MiB in 4 KiB calls | 14 | 1,045 | 527 | The size is kept under EX |
 | Create 50 files | 102 | 355 | 304 | One fetch |
 
+A new file's attributes are no longer fetched after its grants, so 50 creations now send 253 requests. Since the kernel asks for listings with attributes, a first `ls -l` sends 9 `READDIR`
+instead of 2, of 432 requests. I have not found why.
+
 A first access still costs a `GETATTR` and a `GETACL` for each file. The lookup that finds the inode number precedes the lock, and a first grant does not say
 whether a writer has had the lock since. Buffered writes need a fence that stops the machine, and were not built.
 

@@ -319,11 +319,12 @@ func TestCacheBesideReplyInTransit(t *testing.T) {
 				requireNoError(t, unix.Stat(paths[1]+"/.", new(unix.Stat_t)))
 				var hasReturned atomic.Bool
 				var calls sync.WaitGroup
+				var probeMutex sync.RWMutex
 				isChanged := probe.open(t, paths[0])
 				for range readerCount {
 					calls.Go(func() {
 						time.Sleep(time.Duration(round) * 10 * time.Microsecond)
-						if err := probeUntilChange(isChanged, &hasReturned); err != nil {
+						if err := probeUntilChange(isChanged, &hasReturned, &probeMutex); err != nil {
 							t.Errorf("round %d: %v", round, err)
 						}
 					})
@@ -340,11 +341,17 @@ func TestCacheBesideReplyInTransit(t *testing.T) {
 	}
 }
 
-// probeUntilChange returns after the first call of isChanged that has started after hasReturned was set.
-func probeUntilChange(isChanged func() (bool, error), hasReturned *atomic.Bool) error {
+// probeUntilChange returns after the first call of isChanged that has started after hasReturned was set. That call holds probeMutex
+// alone, since Linux can give old attributes while it stores those of another thread's reply (TestKernelLimit/StatBesideUpdateOfFile).
+func probeUntilChange(isChanged func() (bool, error), hasReturned *atomic.Bool, probeMutex *sync.RWMutex) error {
 	for ; ; time.Sleep(20 * time.Microsecond) {
-		isExpected := hasReturned.Load()
-		switch actual, err := isChanged(); {
+		isExpected, locker := hasReturned.Load(), probeMutex.RLocker()
+		if isExpected {
+			locker = probeMutex
+		}
+		locker.Lock()
+		actual, err := isChanged()
+		switch locker.Unlock(); {
 		case err != nil:
 			return err
 		case isExpected && !actual:
