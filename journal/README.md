@@ -9,7 +9,9 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [Indexing byte ranges](byte-ranges-index.md)
 - [Hot shots of files that do not group](cohorts.md)
 - [Combining equal shared requests](combining.md)
+- [Delegating CW](delegation-of-intention-modes.md)
 - [Delegating single resources](delegation-of-resources.md)
+- [Read-ahead of locked files](delegation-read-ahead.md)
 - [Shared locks in a job launch](delegation.md)
 - [What three deletions cost](deletions.md)
 - [Directory, links and idempotence](directory.md)
@@ -18,7 +20,9 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [Splitting the engine, and bounding every step](engine-roles.md)
 - [Racks and sites in placement](failure-domains.md)
 - [Groups for names without a frame number](fragments.md)
+- [Granting creators and listers in batches](grant-batches.md)
 - [Grouping](grouping.md)
+- [Rebuilds that lack several users](intents.md)
 - [Rotating the cluster key](key-rotation.md)
 - [Record layout](memory-layout.md)
 - [Making any one node's state fit on the others](memory-reserve.md)
@@ -29,11 +33,12 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [Outages are no evidence about links, and a partition has one losing side](outages-and-links.md)
 - [Recovery speed](recovery-speed.md)
 - [Remastering policy](remastering-policy.md)
-- [The window of a replay](replay-window.md)
+- [Replaying a million locks](replay-window.md)
 - [The engine's side of a restart](replay.md)
 - [How long to wait for machines after a power loss](restart-wait.md)
 - [Rounds that survive later views](rounds.md)
 - [Sequence numbers](sequence-numbers.md)
+- [Shard backups](shard-backups.md)
 - [Serving a silent node's groups before its fence](takeover.md)
 - [Rebuilding a group from its users](user-sets.md)
 - [Workers in the engine](workers-engine.md)
@@ -42,6 +47,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 ## The daemon
 
 - [One limit for the daemon's buffers](buffer-limit.md)
+- [One pool of credit, and no relays](credit-pool.md)
 - [Speed outside the engine](daemon-speed.md)
 - [The event loop](event-loop.md)
 - [Peer connections at 1,000 nodes](peer-connections.md)
@@ -51,6 +57,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 
 ## Membership and fencing
 
+- [Why a missing machine does not count as fenced](deleted-machines.md)
 - [Deciding demotions](demotion-membership.md)
 - [One failure detector](failure-detector.md)
 - [Agreeing with the real fence agents](fence-agents.md)
@@ -61,6 +68,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [The quorum file](quorum-file.md)
 - [Restores that looped or lowered sequence numbers](restored-voters.md)
 - [Stops, restores, key changes and damaged files](routine-restarts.md)
+- [A lack of CPU time caused elections and fences](saturation.md)
 - [Voters that restart on stale disks](stale-voter-disks.md)
 - [Succession in the view](succession.md)
 - [Voters follow racks and sites](voter-placement.md)
@@ -73,6 +81,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [Serving clients in turns](client-scheduling.md)
 - [The Go client's request path](client.md)
 - [The embedded client](embedded.md)
+- [Who holds, who blocks, and evicting a holder](holders.md)
 - [Listing locks](lock-listing.md)
 - [A public cache of idle locks](lockcache.md)
 - [Hiding the names of other users' locks](name-visibility.md)
@@ -82,9 +91,12 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [The request path at saturation and at studio load](request-path.md)
 - [The descendants of `run` under lease fencing](run-under-lease-fencing.md)
 - [Covering a command's descendants](run.md)
+- [Sets of locks](sets.md)
+- [Tree locks](trees.md)
 
 ## The mount
 
+- [Enforced locks](enforcement.md)
 - [Advisory locks on the mount](mount-advisory-locks.md)
 - [A mount across a restart of its daemon](mount-daemon-restart.md)
 - [Sizes, whole writes and mappings in the mount](mount-data.md)
@@ -93,12 +105,13 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [Barriers that depend on the kernel's version](mount-kernel-probe.md)
 - [Locks that Linux keeps local to a node](mount-local-locks.md)
 - [Changes of names across nodes](mount-names.md)
+- [Reads and mappings from the source's cache](mount-passthrough.md)
 - [Permissions in the mount](mount-permissions.md)
 - [Starting a mount](mount-replacement.md)
 - [A running program on a mount](mount-running-programs.md)
+- [Several nodes in one directory](mount-shared-directories.md)
 - [Making the mount's source coherent](mount-sources.md)
 - [The mount's speed](mount-speed.md)
-- [Reads and mappings from the source's cache](mount-passthrough.md)
 - [What the mount lets the kernel cache](mount.md)
 
 ## Measurements
@@ -137,3 +150,4 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [Testing the mount against a model](mount-model-test.md)
 - [Checking the engine by simulation](simulation.md)
 - [A second black-box check](soak.md)
+- [One process for each test of the mount](test-process-isolation.md)
