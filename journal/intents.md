@@ -42,6 +42,7 @@ Other work kept the cores 75 to 86% busy. "Before" has shard backups. Each figur
 | The same with fences of 45 s | 13.0%, without backups | 0.1% |
 | The same nodes without `rack` | 18.8%, without backups | 17.7% |
 | `bench --scenario rack-loss --nodes 16 --resources 500000 --rate 8000 --names mixed --duration 18s` | 3.1, 4.4% | 0.54, 0.54% |
+| The same with `--nodes 12 --fill 0.55 --resources 750000 --rate 6000` | 5.1%, with claims only below the shed watermark | 1.0% |
 
 Giving a cluster without labels the read-only claim and `AnyWrites` changed its 17.7% to 17.3%, since shards lose both copies there. So it does not pay for them.
 
@@ -70,3 +71,8 @@ Its 1.1 million states have no violation. A version with a third user did not fi
 
 Two rules are outside the model. A claim names its shard's term, since a delayed narrow one could otherwise reach a directory that has got the shard back with a wider one.
 And a successor learns the master of a child fragment only once its claim is full, since a replay can add locks there and must not be passed by a later one.
+
+## Checks
+
+`TestSeedsWithRacks`, `TestSeedsWithWorkers` and the new `TestSeedsWithRackTakeovers` passed 3,000 new seeds each. Of 4,000 more of the last, seed 12685 found that a demoted node lists
+the holders of its old copy. That needs no claim, and is a known issue. Each of 13 new mutations is caught.

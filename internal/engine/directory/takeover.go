@@ -5,6 +5,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/intent"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
@@ -45,9 +46,9 @@ func (d *Directory) handleClaim(sender view.MemberID, message peer.Claim) {
 	sendResult(d, peer.LookupID{Hash: message.Hash}, sender, network.Reply, timing, peer.Claimed{Reference: message.Reference, Token: message.Token})
 }
 
-// storeClaim takes a group without a claim, and does nothing while memory is short.
+// storeClaim takes a group without a claim, and does nothing above the admission watermark.
 func (d *Directory) storeClaim(groupCell arena.Cell, claim peer.Intents) {
-	if d.Memory.IsUnderPressure() {
+	if !d.Memory.CanAllocate(store.CountHeapCells(claimCost), d.Memory.Admission) {
 		return
 	}
 	stored := intent.ReadOnly

@@ -10,6 +10,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/intent"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
@@ -138,10 +139,15 @@ func (m *Master) countRequest(cell arena.Cell, groupCopy *Copy, isRead, isOutsid
 	m.narrowClaim(cell, groupCopy, due)
 }
 
+// hasClaimMemory lets a cluster with racks or workers keep its claims for as long as it admits locks.
+func (m *Master) hasClaimMemory() bool {
+	return !m.Memory.IsUnderPressure() || m.boundsOtherNodes() && m.Memory.CanAllocate(store.CountHeapCells(claimCost), m.Memory.Admission)
+}
+
 // canNarrow takes the epoch in which the copy is known not to have been taken over.
 func (m *Master) canNarrow(cell arena.Cell, epoch uint32) bool {
 	mayReplayOutside := func(predecessor view.MemberID) bool { return m.mayReplayOutsideClaim(cell, predecessor) }
-	return m.HasServiceLease(epoch) && m.IsStable(cell) && !m.Memory.IsUnderPressure() &&
+	return m.HasServiceLease(epoch) && m.IsStable(cell) && m.hasClaimMemory() &&
 		m.FindPredecessor(m.Self) == 0 && // a replay cannot wait for a claim
 		(!m.boundsOtherNodes() || !slices.ContainsFunc(m.Network.Replaced, mayReplayOutside))
 }
