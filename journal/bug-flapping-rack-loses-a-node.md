@@ -7,6 +7,7 @@
 | da295f6 | 10 | 1, 2, 1 |
 | 1583212f, which keeps outages out of the verdicts on links | 10 | 0, 0, 1 |
 | 507bdeeb, with the logs kept | 25 | 0, 2, 0 |
+| With the fix below | 25 | 0, 0, 0, 0, 0, 0 |
 
 **Cause.** Both verdicts were on links, 0.26 s after a return. A suspicion counted as an outage only once most voters had reported a missed probe. That takes
 1.5 s for the suspicion, a plan, a round and a report: about 3 s, the length of the cut. So some cuts were no outage, and their missed probes counted against the links.
