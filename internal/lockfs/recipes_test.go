@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -78,6 +79,14 @@ func testPublishRecipe(f *fixture) {
 			}))
 		}
 	}
+	stopReaders = append(stopReaders, f.startLoop(func() error {
+		archive, err := exec.Command("tar", "-C", f.mounts[2].getPath("publish"), "-cf", "-", "shot").Output()
+		longestRun := strings.Repeat("a", frameBytes)
+		if err == nil && strings.Count(string(archive), longestRun) == 1 {
+			err = errors.New("the archive has files of two versions")
+		}
+		return err
+	}))
 	for _, version := range []string{"b", "a", "b"} {
 		publisher.runLine(strings.ReplaceAll("publish V shot && publish V/1 frame && loftlock run --enforce overwritten -- cp V/1 overwritten", "V", version))
 	}
