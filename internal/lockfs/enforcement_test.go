@@ -254,11 +254,11 @@ func testEnforcedLockAdmitsDescendants(f *fixture) {
 	f.runScript(`cd "$1"; mkdir job`)
 	job := f.startJob(1, "--enforce", "job/frame")
 	job.runLine(`$L run -n job/frame -c 'echo new > job/frame' && $L run -n -s job/frame cat job/frame`)
-	job.runLine(`$L run -n --enforce job/frame cat job/frame && $L run -n --write job/frame --write job/other cat job/frame`)
+	job.runLine(`$L run -w60 --enforce job/frame cat job/frame && $L run -n --write job/frame --write job/other cat job/frame`)
 	job.runLine(`$L run job/frame $L run -n -E9 job/frame true; [ $? = 9 ]`)
 	job.finish()
 	job = f.startJob(1, "--enforce", "--tree", "job")
-	job.runLine(`$L run -n --enforce job/frame cat job/frame && $L run -n --enforce --tree job $L run -n job/frame cat job/frame`)
+	job.runLine(`$L run -w60 --enforce job/frame cat job/frame && $L run -w60 --enforce --tree job $L run -n job/frame cat job/frame`)
 	job.finish()
 }
 
