@@ -113,8 +113,14 @@ func (e *Engine) listBackgroundTasks(turns *turnOrder) {
 	if turns.takeTurn(d.IsScanning()) {
 		d.ContinueScan()
 	}
-	if turns.takeTurn(d.CanContinueCopies()) {
-		d.ContinueCopies()
+	if turns.takeTurn(d.CanRequestCopies()) {
+		d.RequestCopies()
+	}
+	if turns.takeTurn(d.CanSendCopies()) {
+		d.SendCopies()
+	}
+	if turns.takeTurn(d.CanApplyCopies()) {
+		d.ApplyCopies()
 	}
 	if turns.takeTurn(d.CanPlace()) {
 		d.Place()

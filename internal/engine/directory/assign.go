@@ -57,8 +57,10 @@ func (d *Directory) queueOrphan(groupCell arena.Cell, blocker view.MemberID) {
 }
 
 // CanPlace reports whether Place has work.
-func (d *Directory) CanPlace() bool {
-	return d.orphans.Len() > 0 && d.placedCount < d.computePace() && d.hasAssignmentCapacity(1) && d.orphans.CanResume()
+func (d *Directory) CanPlace() bool { return d.orphans.Len() > 0 && d.canPlaceOrphan() }
+
+func (d *Directory) canPlaceOrphan() bool {
+	return d.placedCount < d.computePace() && d.hasAssignmentCapacity(1) && d.orphans.CanResume()
 }
 
 // Place assigns orphans while the work budget and the window last.

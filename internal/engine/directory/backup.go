@@ -113,20 +113,32 @@ func (d *Directory) CanReleaseResults() bool { return d.results.canRelease() }
 // ReleaseResults sends the results whose changes the backups have processed.
 func (d *Directory) ReleaseResults() { d.results.release() }
 
-// CanContinueCopies reports whether ContinueCopies has work.
-func (d *Directory) CanContinueCopies() bool {
-	return d.hasEndedInheritance || d.sender.hasMovedBarrier || d.receiver.canRequest() || d.sender.canContinue()
+// CanRequestCopies reports whether RequestCopies has work.
+func (d *Directory) CanRequestCopies() bool { return d.receiver.queue.CanResume() }
+
+// RequestCopies asks for the copies of shards that the node needs, while the work budget lasts.
+func (d *Directory) RequestCopies() { d.receiver.request() }
+
+// CanSendCopies reports whether SendCopies has work.
+func (d *Directory) CanSendCopies() bool {
+	return (d.sender.isDue || d.sender.isScanning) && d.sender.canContinue()
 }
 
-// ContinueCopies requests and sends copies of shards while the work budget lasts.
-func (d *Directory) ContinueCopies() {
-	if d.receiver.request(); d.hasEndedInheritance {
+// SendCopies sends the entries of the requested shards, while the work budget lasts.
+func (d *Directory) SendCopies() { d.sender.continueCopies() }
+
+// CanApplyCopies reports whether ApplyCopies has work.
+func (d *Directory) CanApplyCopies() bool { return d.hasEndedInheritance || d.sender.hasMovedBarrier }
+
+// ApplyCopies has the rounds, the scan and the held results follow the copies that have ended.
+func (d *Directory) ApplyCopies() {
+	if d.hasEndedInheritance {
 		d.hasEndedInheritance = false
 		d.requireRecoveryScan()
 		d.UpdateRounds()
 		d.resumeAllLookups()
 	}
-	if d.sender.continueCopies(); d.sender.hasMovedBarrier {
+	if d.sender.hasMovedBarrier {
 		d.RerouteResults()
 	}
 }

@@ -165,8 +165,6 @@ func (r *copyReceiver) chooseSource(shardIndex int) (chosen view.MemberID) {
 	return chosen
 }
 
-func (r *copyReceiver) canRequest() bool { return r.queue.CanResume() }
-
 // request sends the requests that are due, while the work budget lasts.
 func (r *copyReceiver) request() {
 	r.queue.Resume(func(index uint16) {

@@ -106,9 +106,9 @@ func (q *resultQueue) isFirstDue(held *heldResults) bool {
 	return len(held.results) > 0 && q.hasPassed(held.results[0].barrier)
 }
 
-func (q *resultQueue) canRelease() bool {
-	return len(q.held) > 0 && slices.ContainsFunc(q.held, q.isFirstDue)
-}
+func (q *resultQueue) canRelease() bool { return len(q.held) > 0 && q.hasDueResult() }
+
+func (q *resultQueue) hasDueResult() bool { return slices.ContainsFunc(q.held, q.isFirstDue) }
 
 // release sends the results that are due. The bound on the held ones bounds its work.
 func (q *resultQueue) release() {

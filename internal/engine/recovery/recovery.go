@@ -85,7 +85,11 @@ func (r *Recovery) handleReportEnd(_ view.MemberID, message peer.ReportEnd) {
 }
 
 // CanContinue reports whether Continue has work.
-func (r *Recovery) CanContinue() bool { return r.reporter.canContinue() || r.hasFinishedTiming() }
+func (r *Recovery) CanContinue() bool {
+	return (len(r.reporter.requests) > 0 || r.isTiming) && r.hasDueWork()
+}
+
+func (r *Recovery) hasDueWork() bool { return r.reporter.canContinue() || r.hasFinishedTiming() }
 
 func (r *Recovery) hasFinishedTiming() bool { return r.isTiming && r.CountRecovering() == 0 }
 
