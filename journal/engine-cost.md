@@ -40,3 +40,8 @@ give up the checks that catch a use after free.
 
 Five limits of the engine were about requests: the credit, two writes in flight, one write to a crowded master, a flag for memory, and its timer on the requester. Each frame now carries one
 byte, the receiver's window, and `network/window.go` is the only code that acts on it. The credit stays, because it bounds the buffers. Six send functions became one, with a class and a timing.
+
+## Idle checks
+
+Shard backups, write intents and the new components raised a single remote lock and release from 19,322 to 20,060 instructions. Most of that was calls in the lists of tasks, which each wake-up
+evaluates. With three conditions made small enough to be inlined it is 19,565. The record accepts the rest: 1.3 to 2.0% on each load.
