@@ -1,6 +1,7 @@
 package resource
 
 import (
+	"bytes"
 	"strconv"
 	"strings"
 )
@@ -28,3 +29,8 @@ func FormatEntryAccessName(directoryInode uint64, leaf string) string {
 // FormatLinkName returns the name that a path lock holds for each symbolic link of a mount that its path traverses: in PR
 // if more components follow the link, and otherwise in CR for a reader and NL for a writer. Only the mount's queries use it.
 func FormatLinkName(inode uint64) string { return "//link/" + strconv.FormatUint(inode, 10) }
+
+// IsTreeKey reports whether the names of the group with key start with TreePrefix.
+func IsTreeKey(key []byte) bool {
+	return bytes.HasPrefix(key[keyHeaderLength+int(key[0]):], []byte(TreePrefix))
+}

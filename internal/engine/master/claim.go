@@ -95,6 +95,8 @@ func (m *Master) checkClaim(cell arena.Cell, groupCopy *Copy, owner view.MemberI
 		// A request that was parked could undo the widening that it has waited for.
 		if !wasParked && (owner != m.Self || m.boundsOtherNodes()) {
 			m.observeRequest(cell, groupCopy, owner, request)
+		} else if request.IsTry && !wasParked {
+			m.observeOwnTry(cell, groupCopy, request)
 		}
 		if len(m.claims.byCopy) == 0 {
 			break

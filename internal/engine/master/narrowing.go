@@ -61,6 +61,10 @@ func (m *Master) TakeServiceLeaseDemand() bool {
 // boundsOtherNodes reports whether other users are likely to be silent together with the node.
 func (m *Master) boundsOtherNodes() bool { return m.HasRack || m.View.Workers.Len() > 0 }
 
+func (m *Master) hasScanBudget() bool {
+	return m.claims.policy.scanBudgetTime < m.Now+narrowingInterval || m.ClaimsEagerly
+}
+
 func (m *Master) canWidenBySlots() bool {
 	return m.claims.policy.wideningBudgetTime < m.Now+narrowingInterval
 }
@@ -121,8 +125,7 @@ func (m *Master) countRequest(cell arena.Cell, groupCopy *Copy, isRead, isOutsid
 		addIfDue(peer.AnyWrites, counter.readCount, slowNarrowingInterval)
 		addIfDue(peer.DomainLocks, counter.writeCount, slowNarrowingInterval)
 	}
-	hasBudget := m.claims.policy.scanBudgetTime < m.Now+narrowingInterval || m.ClaimsEagerly
-	if due == 0 || !hasBudget || groupCopy.CellCount >= smallGroupCells && !m.Cells.HasWorkBudget() {
+	if due == 0 || !m.hasScanBudget() || groupCopy.CellCount >= smallGroupCells && !m.Cells.HasWorkBudget() {
 		return
 	}
 	if due.Has(peer.DomainLocks) {

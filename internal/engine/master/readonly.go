@@ -32,7 +32,9 @@ func (m *Master) observeReadOnly(cell arena.Cell, groupCopy *Copy, isWrite bool)
 		}
 		counter.writtenAt = placement.ToShortTick(m.Now)
 	case groupCopy.CellCount == 0 && m.claims.byCopy[cell] == nil && (m.ClaimsEagerly || !m.wasWrittenWithin(cell, slowNarrowingInterval)):
-		m.claimReadOnly(cell, groupCopy)
+		if !m.claimReadOnly(cell, groupCopy) { // the service lease may only follow this request
+			m.scheduleReadOnly(cell, 0)
+		}
 	}
 }
 
@@ -65,8 +67,12 @@ func (m *Master) runReadOnlyAttempts() {
 func (m *Master) attemptReadOnly(cell arena.Cell, nextLevel int) {
 	groupCopy, current := m.GetCopy(cell), m.claims.byCopy[cell]
 	switch {
-	case !m.AllowsDemotion || !m.boundsOtherNodes() || groupCopy.State != Active || groupCopy.flags&(keepsValues|isSealed) != 0:
-	case groupCopy.CellCount == 0 || groupCopy.CellCount > maxScannedCells:
+	case !m.AllowsDemotion || groupCopy.State != Active || groupCopy.flags&keepsValues != 0:
+	case !m.boundsOtherNodes():
+		if m.usesTreeNames(groupCopy) && !m.narrowTreeClaim(cell, groupCopy) {
+			m.scheduleReadOnly(cell, nextLevel)
+		}
+	case groupCopy.flags&isSealed != 0 || groupCopy.CellCount == 0 || groupCopy.CellCount > maxScannedCells:
 	case current != nil && (!current.BoundsOnlyWrites() || current == readOnlyClaim): // narrowing.go has it
 	case current != nil && (current.token != 0 || current.isAwaited()), m.wasWrittenWithin(cell, readOnlyDelays[0]), !m.claimReadOnly(cell, groupCopy):
 		m.scheduleReadOnly(cell, nextLevel)

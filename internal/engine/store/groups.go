@@ -120,6 +120,12 @@ func (g *Groups) LoadKey(group *Group) []byte {
 	return g.keyBuffer
 }
 
+// HasTreeNames reports whether group has the intention locks of path locks. It leaves the result of LoadKey alone.
+func (g *Groups) HasTreeNames(group *Group) bool {
+	var buffer [256]byte
+	return resource.IsTreeKey(g.cells.AppendChain(buffer[:0], group.key, int(group.KeyLength)))
+}
+
 // Scan is the position of a pass over all groups. The pass visits each group
 // that exists throughout it, possibly twice. The zero value is at the start.
 type Scan struct{ bucketIndex int }

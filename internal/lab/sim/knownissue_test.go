@@ -58,5 +58,5 @@ func TestWriterInGroupThatSilentRackReadsIsServed(t *testing.T) {
 func TestListingOnDemotedNodeShowsNewHolder(t *testing.T) {
 	knownissue.ExpectFailure(t, "the last event is not")
 	requireLastEvent(t, "start 3 demotion\nmove f 1\nlock 2a f PR\nwait 1s\nbatch lag 1, stall 2 1\ndemote 1\nlock 3a f PR\ndump f on=1\nwait 2s\n",
-		"master=1 pinned=false granted=[2:PR 3:PR] waiting=[] error=<nil>")
+		"master=2 pinned=false granted=[2:PR 3:PR] waiting=[] error=<nil>")
 }
