@@ -44,7 +44,7 @@ A copy for which no result waits is given up when its silent receiver has no cre
 
 ## Measurements
 
-All on a machine whose cores were several times oversubscribed, one run each unless a range is given. Latencies from it are noise.
+These are from a machine whose cores were several times oversubscribed, one run each unless a range is given. Latencies from it are noise.
 
 | Cost | Before | With backups |
 |---|---|---|
@@ -65,6 +65,33 @@ Requests to a known master are unchanged. The Raft entries that the voters keep 
 Backups alone gain nothing in these runs. Nearly all of the delayed requests are for groups that the rack both masters and uses, and which groups those are varies from run to run.
 What backups give is the precondition of the last column: the takeover of a group whose directory has failed too, without the reports of the rack or of silent workers.
 In the instrumented runs of that column, no shard fell back to reports.
+
+## The trade
+
+A quiet machine with 32 vCPUs ran da295f6 and fa62d5c5 alternately, four times each. The second has more changes than the backups.
+
+| `--nodes 48 --resources 1500000 --rate 60000 --memory-cap 150MB --names mixed --duration 8s` | da295f6 | fa62d5c5 |
+|---|---|---|
+| Acquire, p50; p99 | 309–410; 868–1,147 µs | 350–418; 1,163–1,368 µs |
+| The echo floor's p99 | 623–795 µs | 614–741 µs |
+| First use, p50 | 506–668 µs | 774–918 µs |
+| Operations for each CPU second of the daemons | 13,200–16,100 | 12,200–13,800 |
+| Resident bytes for each resource | 224 | 221 |
+
+So the steady p99 is about 32% higher, and the CPU does about 15% less. Both miss the bound of 10%. In return, `rack-loss` with 32 nodes, `--resources 1000000 --rate 30000 --names mixed --duration 15s`,
+delays 0.44 to 0.78% of the requests by 1.5 s, against 4.2 to 7.0% before the backups and the write intents, and its p99 is 9 to 111 ms.
+
+A count of messages on 12 nodes found nothing to trim. Of 2,265 reads a second, about 350 were a logged change or its acknowledgement. Removals already travel with other traffic, and Raft is idle.
+Nine in ten of those lookups only added a user to a group that existed.
+
+**The best design for removing the round trip** follows from that. It is neither built nor model-checked:
+
+1. The owner forwards such a lookup at once if the master is outside its rack, and logs the user lazily. Creations, migrations, claims and masters in the owner's rack wait as today.
+2. The master keeps the users that it has been forwarded until the owner, in a later `Forward`, names a position of the log that the backup has passed.
+3. The master's report in the next round has those users. Until then the next owner does not rebuild that group or take it over.
+4. A group whose master is lost before that report, and so in a second rack, needs the reports of all members. The loss of one rack never does.
+
+With r racks, that removes about 0.9 × (1 − 1/r) of the round trips.
 
 ## Servers of several racks
 
