@@ -60,7 +60,8 @@ The aim was to cache entries and attributes for as long as their lock is held.
 
 The third was built for **stable** files, which have not changed for 10 s and so rarely meet such a deadlock. Directories keep 1 s. The daemon needs no table of the cached nodes: it reads the
 latest expiry from the mount's record file, which outlasts both processes, and waits the full 4 s if it cannot. It opens no file of another user, so only a mount by root has long timeouts.
-A launch that is repeated after more than 4 s gains nothing.
+With `-file-age 10s`, the warm rows send these requests: Python 1,519 instead of 1,921, `git status` 275 instead of 785, and the small files 12,070 instead of 15,076. A warm `du` took 112 ms, and 280 ms on bindfs.
+A launch that is repeated after more than 4 s gains nothing. Without the daemon's longer wait, `TestCacheOfFailedMount/killed` finds outdated attributes.
 
 ## Missing names
 
