@@ -3,6 +3,7 @@ package lockfs
 import (
 	"errors"
 	"runtime"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -14,6 +15,10 @@ import (
 // A name can be missing because the holder of an enforced lock is replacing it. Its lookup cannot wait, since the kernel
 // has locked the directory, and ESTALE does not restart a revalidation. So it reports a link to the name itself, and the
 // caller waits while it reads that link.
+
+// repeatedLookupTimeout is how long the next enforced lock waits for a caller that has read a retry link. No request ends
+// a stat, and a slower caller only waits again.
+const repeatedLookupTimeout = 20 * time.Millisecond
 
 // retryLink is a lookup that must wait.
 type retryLink struct {
@@ -101,7 +106,7 @@ func (e *enforcer) Readlink(cancel <-chan struct{}, header *fuse.InHeader) ([]by
 	if err != nil {
 		return nil, toStatus(err)
 	}
-	e.calls.getCall(header.Pid).retainUntilFinish(hold.Release, restartTimeout)
+	e.calls.getCall(header.Pid).retainUntilFinish(hold.Release, repeatedLookupTimeout)
 	return []byte(link.call.names[0].name), fuse.OK
 }
 
