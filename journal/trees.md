@@ -49,3 +49,9 @@ A descendant that passes its ancestor's guard holds another kind of the same nam
 A descendant's lock on the held path itself has nothing comparable, since ordinary locks pass no barrier. It is therefore allowed only under `run`, which outlasts
 its descendants. The first version moved all of its names into the job's lockspace once the job held any. After a rename within the job, nothing then held the new
 path, and another node got it. Now only the held names move, and the other spellings of a held path.
+
+## A silent master
+
+The root's intention lock is read by every path lock on a file system, so its master must not stop them. A partial copy grants it only if that master had a claim.
+Without racks or workers it got one only after eight reads, and often never. With the master paused, an unrelated path lock was still waiting after 8 s in each of three
+variants; with racks it took 2.5 to 2.7 s. These groups now get a claim at once in any cluster. A master that is paused in the first moments still has none.
