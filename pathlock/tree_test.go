@@ -90,7 +90,7 @@ func (f *fixture) runShell(script string) {
 	f.Helper()
 	var output strings.Builder
 	command := exec.CommandContext(f.ctx, "sh", "-euc", script, f.binaryPath)
-	command.Env = append(os.Environ(), loftlock.SocketVariable+"="+f.socketPath)
+	command.Env = append(os.Environ(), loftlock.SocketVariable+"="+f.socketPath, "GORACE=atexit_sleep_ms=0")
 	command.Stdout, command.Stderr, command.WaitDelay = &output, &output, time.Second
 	if <-testprocess.Start(f, command); !command.ProcessState.Success() {
 		f.Fatalf("%s: %v with output %q", script, command.ProcessState, &output)

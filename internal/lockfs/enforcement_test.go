@@ -41,7 +41,8 @@ func (f *fixture) startJob(node int, arguments ...string) *shellJob {
 	arguments = append(arguments, "sh")
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Dir = f.mounts[node-1].mountpoint
-	command.Env = append(os.Environ(), loftlock.SocketVariable+"="+f.cluster.GetSocketPath(node), "L="+f.cluster.GetBinary())
+	command.Env = append(os.Environ(), loftlock.SocketVariable+"="+f.cluster.GetSocketPath(node), "L="+f.cluster.GetBinary(),
+		"GORACE=atexit_sleep_ms=0")
 	input, err := command.StdinPipe()
 	f.check(err)
 	reader, writer, err := os.Pipe()
