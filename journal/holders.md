@@ -40,5 +40,8 @@ A process closes its descriptors only after its last thread has left the kernel,
 has closed the connection. The daemon could keep the session until those have exited, but the next daemon would not know that. Instead one stopped process keeps the
 connection and is killed last. That needs no state, and holds across a restart.
 
+After `exec 9<FILE; flock 9` the listed process has exited. The kernel does not show which descriptors share a FUSE lock, and killing everyone with the file open would
+hit the waiters. So the error lists those processes, and `evict` accepts one of them.
+
 The first attempt spares the holder's ancestors, so that `run` reports the loss with its own status. A killed process does not wait for its NFS writes, so the daemon
 calls `fsync` on its open files first. That step has not run against an NFS server.

@@ -66,3 +66,12 @@ The last two changes do not affect the first two rows, which show the noise. Dec
 `/proc/self/mountinfo` each time gained nothing, since the read cost as much as the executor; it is now cached for a second.
 `Lock` is half again as costly as before, and a profile of `FileLock` is flat. An existing file takes four round trips instead of
 two. Sending its later names together as try-locks would save one, and was not tried.
+
+## A path without steps
+
+An uncontended `Lock` and its release took 141 to 151 µs with a new object and 129 to 140 µs with a reused one. A bare socket took 46 µs, and the connection alone, with its
+lease, interrupt and descriptor checks, 81 to 89 µs. The rest was spread over some 280 calls, none above 3 µs.
+
+`_shortpath.py` skips the generators and builds the `Hold` and the `Grant` while the daemon works on the request. After 2 ms without a grant the general path takes over
+that request. The medians of three runs fell to 114–141 µs and 98–126 µs, on a busy machine. The target of 61 µs is below what the connection alone takes, so it needs a C extension
+or another transport. Building the `Grant` only on its first use would save perhaps 10 µs more, and would need a second kind of entry in the check for self-deadlocks.

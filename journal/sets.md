@@ -43,6 +43,9 @@ resolution takes over 100 µs. A test compares both with the names of single loc
 On a mount each missing frame was still two FUSE lookups. After four misses a set lists the directory instead, within 16 entries for each member. The
 listing is trusted only for names that a server cannot match in another way: by case, by a short name, or as a hidden entry.
 
+A search for hard links failed above 4,096 path locks on one node, which two renders now exceed. A listing can therefore be divided into up to 256 parts. The part depends only on the
+digests that every user may see, and not on a record's position, which a restart between two parts would change.
+
 ## Python
 
 An ordinary request has five objects and passes about 280 calls. A batch has none for each lock: a regular expression finds a run of grants in the input, and

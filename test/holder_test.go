@@ -214,4 +214,11 @@ func TestUsersOfAMountHavePathsAndCanBeEvicted(t *testing.T) {
 	if c.require(waiter.Wait()); isProcessRunning(childPID) {
 		t.Fatal("the holder's child runs after the next grant")
 	}
+
+	c.require(os.Remove(pidPath))
+	shell := c.startScript(2, `exec 9<"$0"; flock 9 & wait; echo $! >"$1"; exec sleep 1000`, path, pidPath)
+	c.waitForOutput(1, fmt.Sprint("evict --node 2 --pid ", c.waitForPID(pidPath)), fmt.Sprintf(`the processes \[.*\b%d\b.*\] have the file open`, shell.Process.Pid))
+	waiter = c.startScript(3, `exec "$LOFTLOCK" run "$0" true`, path)
+	c.evict(1, loftlock.LockEntry{Node: 2, PID: int32(shell.Process.Pid)})
+	c.require(waiter.Wait())
 }

@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
@@ -35,6 +37,8 @@ const (
 	maxReasonLength     = 200
 )
 
+var errNoLock = errors.New("the process has no connection with a lock")
+
 type remoteEviction struct {
 	SourceNode  uint32 `json:"source_node"`
 	Incarnation uint64 `json:"incarnation"`
@@ -54,6 +58,7 @@ type evictionTarget struct {
 	// inodes has the files on which a mount holds or awaits advisory locks for the process.
 	inodes    []uint64
 	process   registry.Process
+	command   string
 	lockCount int
 }
 
@@ -118,10 +123,16 @@ func (d *Daemon) serveRemoteEviction(conn *transport.Conn) {
 // evictProcess runs outside the loop.
 func (d *Daemon) evictProcess(request remoteEviction) (result wire.Eviction, err error) {
 	var target evictionTarget
-	if stopError := d.runInline(func() { target, err = d.findEvictionTarget(request) }); stopError != nil || err != nil {
-		return result, cmp.Or(stopError, err)
+	if stopError := d.runInline(func() { target, err = d.findEvictionTarget(request) }); stopError != nil {
+		return result, stopError
 	}
-	result.Command, result.LockCount = target.clients[0].command, target.lockCount
+	if errors.Is(err, errNoLock) {
+		target, err = d.findInheritedLocks(request.PID)
+	}
+	if err != nil {
+		return result, err
+	}
+	result.Command, result.LockCount = target.command, target.lockCount
 	d.logger.Info("evicting a process for an operator", "pid", request.PID, "command", result.Command,
 		"lock_count", result.LockCount, "source", request.SourceNode, "reason", request.Reason)
 	kill, outcome := new(registry.HolderKill), make(chan error, 1)
@@ -163,14 +174,13 @@ func (d *Daemon) findEvictionTarget(request remoteEviction) (target evictionTarg
 		}
 	}
 	if len(target.clients) == 0 {
-		return target, fmt.Errorf("process %d neither holds nor awaits a lock on node %d: expected a PID that `loftlock locks` shows",
-			request.PID, d.getNode())
+		return target, errNoLock
 	}
 	// A connection can outlive its process, and a later one with the same PID is not meant.
 	getStart := func(c *client) uint64 { return c.getDisplayProcess().StartTicks }
 	oldest := slices.MinFunc(target.clients, func(first, second *client) int { return cmp.Compare(getStart(first), getStart(second)) })
 	target.clients = slices.DeleteFunc(target.clients, func(c *client) bool { return getStart(c) != getStart(oldest) })
-	target.process = oldest.getDisplayProcess()
+	target.process, target.command = oldest.getDisplayProcess(), oldest.command
 	for _, c := range target.clients {
 		target.lockCount += c.heldCount
 		if c.mount != nil && c.mount.id != mountlink.IOSession {
@@ -189,20 +199,64 @@ func (c *client) getDisplayProcess() registry.Process {
 	return c.displayProcess
 }
 
-// hasLockedFile reports whether the process has one of its advisory locks' files open. Otherwise its PID may have been reused.
-func (t *evictionTarget) hasLockedFile() bool {
-	return len(t.inodes) > 0 && slices.ContainsFunc(procfs.ListOpenFiles(int(t.process.PID)), func(file procfs.OpenFile) bool {
-		return file.Mount.FSType == mountType && (file.Inode == 0 || slices.Contains(t.inodes, file.Inode))
+// findInheritedLocks returns the advisory locks of exited processes on the files that process pid has open, as after
+// `exec 9<FILE; flock 9` in a shell. It runs outside the loop.
+func (d *Daemon) findInheritedLocks(pid int32) (target evictionTarget, err error) {
+	target.process, target.command = registry.IdentifyProcess(pid)
+	openInodes, processes := listMountInodes(int(pid)), map[*client]registry.Process{}
+	err = d.runInline(func() {
+		for c := range d.clients {
+			if c.mount == nil || c.mount.id == mountlink.IOSession {
+				continue
+			}
+			for _, inode := range c.mount.handles {
+				if slices.Contains(openInodes, inode) {
+					processes[c], target.inodes = c.displayProcess, append(target.inodes, inode)
+				}
+			}
+		}
 	})
+	for c, process := range processes {
+		if process.PID == registry.UnknownPID || !process.IsRunning() {
+			target.clients, target.lockCount = append(target.clients, c), target.lockCount+1
+		}
+	}
+	if err == nil && len(target.clients) == 0 {
+		err = fmt.Errorf("process %d neither holds nor awaits a lock on node %d: expected a PID that `loftlock locks` shows", pid, d.getNode())
+	}
+	return target, err
+}
+
+// listMountInodes returns the files that process pid has open on Loftlock mounts. Before Linux 5.14 each is zero.
+func listMountInodes(pid int) (inodes []uint64) {
+	for _, file := range procfs.ListOpenFiles(pid) {
+		if file.Mount.FSType == mountType && file.Flags&unix.O_PATH == 0 {
+			inodes = append(inodes, file.Inode)
+		}
+	}
+	return inodes
+}
+
+// hasLockedFile reports whether process pid has a file of the advisory locks open.
+func (t *evictionTarget) hasLockedFile(pid int) bool {
+	return len(t.inodes) > 0 && slices.ContainsFunc(listMountInodes(pid), func(inode uint64) bool { return inode == 0 || slices.Contains(t.inodes, inode) })
+}
+
+// explainSharedFile returns the error for advisory locks that have outlived their process.
+func (t *evictionTarget) explainSharedFile() error {
+	pids, _ := procfs.ListPIDs() // The message then names none.
+	pids = slices.DeleteFunc(pids, func(pid int) bool { return !t.hasLockedFile(pid) })
+	return fmt.Errorf("a flock(2) or OFD lock lasts while any process shares its open file, and the processes %v have the file open: "+
+		"evict the one that has inherited it", pids[:min(len(pids), maxBlockerCount)])
 }
 
 // killHolder returns nil once the locks of target are released.
 func (d *Daemon) killHolder(kill *registry.HolderKill, target *evictionTarget) error {
-	if target.hasLockedFile() {
+	if target.hasLockedFile(int(target.process.PID)) { // Otherwise it has exited, and its PID may have been reused.
 		target.sessions = append(target.sessions, registry.Session{Process: target.process})
 	}
 	// The second attempt kills the ancestors that the first has spared, if they have not ended.
-	for range 2 {
+	for attempt := 0; attempt < 2 && len(target.sessions) > 0; attempt++ {
 		if err := kill.Run(d.ctx, target.sessions, listProtectedProcesses()); err != nil {
 			return err
 		}
@@ -211,7 +265,7 @@ func (d *Daemon) killHolder(kill *registry.HolderKill, target *evictionTarget) e
 		}
 	}
 	if len(target.inodes) > 0 {
-		return errors.New("another process shares the open file of a flock(2) or OFD lock: end it on that node, where `fuser FILE` lists it")
+		return target.explainSharedFile()
 	}
 	return errors.New("a process that the daemon cannot see has its connection: end it on that node, where `ss -xp` lists it")
 }

@@ -69,6 +69,7 @@ class NameSet:
         self.modes: dict[Key, Mode] = {}  # of the last call of `acquire`
         self.waited_requests: dict[Key, LockRequest] = {}
         self._connection = connection
+        self._confirmation = Request()  # of all releases, also of those after a conflict
         self._name = name
         self._options = options
         self._batches: list[tuple[Batch, list[Key]]] = []  # each with its ascending keys
@@ -117,7 +118,7 @@ class NameSet:
         """
         kept = {k for k, mode in self.modes.items() if k in modes and mode.covers(modes[k])}
         if self.modes:
-            self._release_keys(lambda key: key not in kept, None)
+            self._release_keys(lambda key: key not in kept, self._confirmation)
         self.modes = modes
         keys, position, round_length = sorted(modes), 0, _MAX_ROUND_LENGTH
         while position < len(keys):
@@ -136,9 +137,11 @@ class NameSet:
                 raise error
             if kept:
                 kept = set(filter(failed.__gt__, kept))
-                self._release_keys(failed.__le__, None)
+                self._release_keys(failed.__le__, self._confirmation)
             else:  # Only the last batch has later keys.
-                self._release_ids(batch, reversed(range(failed_id, batch.ids.stop)), None)
+                self._release_ids(
+                    batch, reversed(range(failed_id, batch.ids.stop)), self._confirmation
+                )
             grace = _TRY_GRACE_FACTOR * (time.monotonic() - start_time)
             attempt_count = _TRY_ATTEMPT_COUNT if is_try and failed != keys[0] else 1
             yield from self._repeat_request(request_name, failed, attempt_count, grace)
@@ -218,7 +221,7 @@ class NameSet:
 
     def release(self, timeout: float = math.inf) -> Steps[None]:
         """Like `abandon`, but wait at most `timeout` seconds until all nodes see the releases."""
-        connection, confirmation = self._connection, Request()
+        connection, confirmation = self._connection, self._confirmation
         deadline = time.monotonic() + timeout
         self.abandon(None if connection.close_reason else confirmation)
         while connection.rearm_confirmation(confirmation):

@@ -83,6 +83,8 @@ type Set struct {
 	// entries is in locking order. None from heldEnd on has a lock.
 	entries []setEntry
 	heldEnd int
+	// releases collects the confirmations of the releases before Abandon. It is nil without one.
+	releases *answerRound
 }
 
 // CheckSetSize returns an error that wraps ErrInvalid unless a caller may request memberCount members.
@@ -116,8 +118,14 @@ func (s *Set) Acquire(ctx context.Context, members []SetMember) ([]*Lock, error)
 func (s *Set) Abandon(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelTimeout)
 	defer cancel()
-	_ = s.Client.UnlockAll(ctx, s.ListLocks()) // The releases take place in any case.
-	s.entries, s.heldEnd = nil, 0
+	if s.releaseFrom(0); s.releases != nil {
+		s.releases.addResult(nil, 0, Result{})
+		select {
+		case <-s.releases.done:
+		case <-ctx.Done(): // The releases take place in any case.
+		}
+	}
+	s.entries, s.releases = nil, nil
 }
 
 // ListLocks returns each held lock once, in locking order.
@@ -182,9 +190,23 @@ func (s *Set) releaseFrom(position int) {
 	defer s.Client.EndBatch()
 	for ; s.heldEnd > position; s.heldEnd-- {
 		if entry := &s.entries[s.heldEnd-1]; entry.lock != nil {
-			_ = entry.lock.UnlockAsync() // After a loss the next request fails too.
+			s.releaseLock(entry.lock)
 			entry.lock = nil
 		}
+	}
+}
+
+func (s *Set) releaseLock(lock *Lock) {
+	if s.releases == nil {
+		s.releases = &answerRound{done: make(chan struct{}), unansweredCount: 1}
+	}
+	releases := s.releases
+	releases.mutex.Lock()
+	releases.unansweredCount++
+	releases.mutex.Unlock()
+	confirm := func(Result) { releases.addResult(nil, 0, Result{}) }
+	if lock.UnlockWithCallback(confirm) != nil { // After a loss the next request fails too.
+		confirm(Result{})
 	}
 }
 

@@ -1,7 +1,6 @@
 package procfs
 
 import (
-	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -25,19 +24,20 @@ type OpenFile struct {
 
 // ListOpenFiles returns the open files of process pid, as far as the caller may see them. It calls no file system but /proc.
 func ListOpenFiles(pid int) (files []OpenFile) {
-	directory, err := os.Open(getDirectory(pid) + "/fd")
+	threadDirectory := findRunningThread(pid)
+	directory, err := os.Open(threadDirectory + "/fd")
 	if err != nil {
 		return nil
 	}
 	defer directory.Close()
 	descriptors, _ := directory.Readdirnames(maxOpenFileCount) // The process has exited.
-	mounts := readMountsByID(pid)
+	mounts := readMountsByID(threadDirectory)
 	for _, descriptor := range descriptors {
 		file := OpenFile{Link: directory.Name() + "/" + descriptor}
 		if file.Path, _ = os.Readlink(file.Link); !strings.HasPrefix(file.Path, "/") {
 			continue
 		}
-		details, _ := os.ReadFile(fmt.Sprint(getDirectory(pid), "/fdinfo/", descriptor)) // The descriptor has been closed.
+		details, _ := os.ReadFile(threadDirectory + "/fdinfo/" + descriptor) // The descriptor has been closed.
 		for line := range strings.Lines(string(details)) {
 			switch label, value, _ := strings.Cut(strings.TrimSpace(line), ":\t"); label {
 			case "ino":
@@ -56,8 +56,18 @@ func ListOpenFiles(pid int) (files []OpenFile) {
 	return files
 }
 
-func readMountsByID(pid int) map[string]*mountinfo.Info {
-	table, err := os.Open(getDirectory(pid) + "/mountinfo")
+// findRunningThread returns the directory of a thread that has the descriptors. A main thread that has exited has none.
+func findRunningThread(pid int) string {
+	for _, directory := range listThreadDirectories(pid) {
+		if stat, err := readStatFile(directory + "/stat"); err == nil && stat.State != 'Z' {
+			return directory
+		}
+	}
+	return getDirectory(pid)
+}
+
+func readMountsByID(threadDirectory string) map[string]*mountinfo.Info {
+	table, err := os.Open(threadDirectory + "/mountinfo")
 	if err != nil {
 		return nil
 	}
