@@ -52,6 +52,6 @@ A proxy counted its unanswered replays in the table that they had left, and sent
 
 ## Left
 
-At 40 ms, with 12 daemons on cores that were 87% busy, the longest wait was 2.9 s. Without a delay, five daemons needed 1.7 to 2.2 s beside that load. Neither meets the target.
+At 40 ms, with 12 daemons on cores that were 87% busy, the longest wait was 2.9 s. Without a delay, five daemons needed 1.7 to 2.3 s beside such load, and 3.9 to 9.4 s before these changes. Neither meets the target.
 
 A crash during a replay and a replay beside a pending fence are unchanged. Both depend on a node having one predecessor, which leaves the view as a whole.
