@@ -113,11 +113,24 @@ func (f *fixture) waitForResults(results ...<-chan error) {
 func TestEnforcedLocks(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
-		"Publish": testEnforcedPublish, "WaitsForOpenFile": testEnforcedLockWaitsForOpenFile, "Shared": testSharedEnforcedLock,
-		"TreeChanges": testEnforcedTreeHoldsBackChanges, "ReplacedTree": testEnforcedTreeIsReplaced, "Signals": testSignalsEndEnforcedWait,
-		"Descendants": testEnforcedLockAdmitsDescendants, "OutlastingFile": testFileOutlastsItsEnforcedLock, "Set": testEnforcedSet,
-		"NewLink": testLinkWaitsForEnforcedFile, "RenamedAncestor": testAncestorOfEnforcedLockKeepsItsName,
+		"Publish": testEnforcedPublish, "Shared": testSharedEnforcedLock, "Set": testEnforcedSet, "NewLink": testLinkWaitsForEnforcedFile,
 		"Refusals": testEnforcementRefusals,
+	})
+}
+
+func TestEnforcedTrees(t *testing.T) {
+	t.Parallel()
+	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
+		"Changes": testEnforcedTreeHoldsBackChanges, "Replaced": testEnforcedTreeIsReplaced, "Signals": testSignalsEndEnforcedWait,
+		"RenamedAncestor": testAncestorOfEnforcedLockKeepsItsName,
+	})
+}
+
+func TestEnforcedLocksAndJobs(t *testing.T) {
+	t.Parallel()
+	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
+		"WaitsForOpenFile": testEnforcedLockWaitsForOpenFile, "Descendants": testEnforcedLockAdmitsDescendants,
+		"OutlastingFile": testFileOutlastsItsEnforcedLock,
 	})
 }
 
