@@ -94,6 +94,7 @@ func testPublishRecipe(f *fixture) {
 		stop()
 	}
 	publisher.runLine(`cmp b/1 frame && cmp b/1 overwritten && diff -r b shot && [ "$(ls -A | tr -d 0-9 | xargs)" = "a b frame overwritten shot shot. shot. shot." ]`)
+	publisher.runLine(`ln -s a latest && publish latest shot/ && diff -r a shot && ! publish b/1 shot && diff -r a shot`)
 }
 
 func testArchiveRecipe(f *fixture) {
