@@ -98,6 +98,11 @@ With r racks, that removes about 0.9 × (1 − 1/r) of the round trips.
 Silent servers of different racks were demoted only after 4.5 s, since their shards then had no certificate. One further server thus delayed the demotion of a whole rack. The coordinator now counts the
 shards that have lost their copy, and does not wait if those are at most an eighth. With a quarter, which covers two of nine servers, one pair of link faults in `TestFaultPairs` took 26.8 s to recover instead of under 26 s.
 
+## Checks
+
+About 40,000 new seeds of nine seeded tests ran with the backups and the write intents, and one failed. In seed 703,058 of `TestSeeds` only one server is left, so it has no backups. Its heap has 334 kB and its resident
+cells 252 kB of a cap of 635 kB, so `createGroupForLookup` refuses an entry, and the releases that would free the heap wait for that entry. That is open.
+
 ## Not built
 
 Value blocks and splits are not kept in the shards. Each store would wait for the directory and its backup, and each grant of PW or EX would need a record there, since a dead writer makes the block invalid.
