@@ -12,6 +12,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -172,6 +173,25 @@ func TestIdleDelegatesDoNotFillTheirMaster(t *testing.T) {
 		if count := c.engines[nodeIndex].CountDelegatedGrants() - previousCount; count != lockCount {
 			t.Fatalf("node %d has granted %d locks on %s as a delegate, expected %d", nodeIndex+1, count, name, lockCount)
 		}
+	}
+	c.runFor(time.Minute)
+	c.lock(0, 1, []byte("unrelated"), resource.EX, 0)
+	c.expectEvent(wire.EventGranted)
+}
+
+func TestDelegatesOfManyFilesFitOnASmallMaster(t *testing.T) {
+	knownissue.ExpectFailure(t, "requests were refused")
+	const nodeCount, groupCount = 8, 40
+	c := newTestCluster(t, nodeCount, 8<<20, firstNodeMasters)
+	request := wire.Request{Modes: selectWrite(resource.PR), Flags: wire.FlagAllowDelegation}
+	refusedCount := 0
+	for index := range groupCount * (nodeCount - 1) {
+		refusedCount += c.lockFiles(1+index/groupCount, 1, request, 700, func(file int) []byte {
+			return fmt.Appendf(nil, "/shot/%d/a.%02d", index%groupCount, file%100)
+		})
+	}
+	if refusedCount > 0 {
+		t.Fatalf("%d requests were refused, expected none", refusedCount)
 	}
 	c.runFor(time.Minute)
 	c.lock(0, 1, []byte("unrelated"), resource.EX, 0)
