@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -372,6 +373,26 @@ func TestJobCanFlockItsEnforcedFile(t *testing.T) {
 	job := f.startJob(1, "--enforce", "file")
 	if err := f.waitForResult(job.startLine("flock -n file true")); err != nil {
 		t.Errorf("flock within the job returned %v", strings.TrimSpace(err.Error()))
+	}
+	job.finish()
+}
+
+func TestEnforcementFollowsRenameByHolder(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "another node has read the file")
+	f := newFixture(t, localcluster.Options{})
+	f.writeFile(f.mounts[0].getPath("file"), "")
+	job := f.startJob(1, "--enforce", "file")
+	f.check(f.waitForResult(job.startLine("echo half >file && mv file moved")))
+	reader := startOperation(func() error {
+		_, err := os.ReadFile(f.mounts[1].getPath("moved"))
+		return err
+	})
+	select {
+	case err := <-reader:
+		f.check(err)
+		t.Error("another node has read the file under its new name")
+	case <-time.After(clustertest.Timeout / 2):
 	}
 	job.finish()
 }
