@@ -49,6 +49,7 @@ func RunWithRackTakeovers(seed uint64, trace io.Writer) (Result, error) {
 	const cycleCount, phaseStepCount = 6, 300
 	return simulate(seed, trace, func(s *simulation) {
 		s.drawTakeoverScenario()
+		s.hasRestarts = true
 		s.scenario.nodeCount, s.scenario.rackCount = 5+s.random.IntN(3), drawElement(s.random, 2, 3)
 		if s.scenario.readPercent = drawElement(s.random, 10, 40, 75, 92, 100); seed%2 == 0 {
 			s.workers = workerScenario{count: 1 + s.random.IntN(3), faultPeriod: drawElement(s.random, 100, 400)}
