@@ -130,6 +130,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [Finding the holders of a dead master's groups](survey.md)
 - [Takeover, combining and restarts at full size](takeover-at-scale.md)
 - [Where the time goes on a farm of 2,000 nodes](time-breakdown-farm.md)
+- [Where the time goes with shard backups](time-breakdown-shard-backups.md)
 - [Where the time goes at studio load](time-breakdown-studio.md)
 
 ## Reviews and checks
