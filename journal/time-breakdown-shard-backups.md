@@ -34,7 +34,7 @@ No request waited longer than 1.2 s after the fence.
 
 ## What it says
 
-- **A rack's loss is within its target at full size**, but the p99 during it is still the fence's order of magnitude.
+- **A rack's loss is within its target at full size**, but the p99 during it is still 1.8 s.
 - **The steady p99 has left the floor:** 2.2 times it, and 1.3 times on the median node, against a target of 1.1. One slow machine explains a part, and one run cannot say how much.
   The medians are clear, though. Only a first use has changed, from 1.0 to 1.7 times its floor.
 - The machines mostly wait, so the next step is in the coordination: take the backup's hop out of a first use. [shard-backups.md](shard-backups.md) has a design.
