@@ -52,6 +52,9 @@ type Loop struct {
 	generation      int32
 	now             time.Duration
 
+	memorySource       MemorySource
+	isPollingRequested bool
+
 	timerDescriptor int
 	timerDeadline   time.Duration
 
@@ -70,6 +73,7 @@ type Loop struct {
 func New() (*Loop, error) {
 	loop := &Loop{
 		timerDeadline:    NoDeadline,
+		memorySource:     noMemorySource{},
 		bufferLimitBytes: math.MaxInt64,
 		readBuffer:       make([]byte, MaxReadLength),
 		now:              boottime.Now(),
@@ -155,13 +159,17 @@ func (l *Loop) Wait(deadline time.Duration) (now time.Duration) {
 		l.pollEvents()
 	default:
 		l.armTimer(deadline)
-		if l.load.isLoaded() {
+		switch {
+		case l.memorySource.HasInput():
+			l.pollEvents()
+		case l.load.isLoaded() || l.isPollingRequested:
 			l.waiter.pollUntil(startTime + maxPollTime)
 		}
-		if l.eventCount == 0 {
+		if !l.hasInput() && !l.memorySource.PrepareSleep() {
 			l.waiter.waitForEvents()
 		}
 	}
+	l.isPollingRequested = false
 	workTime := startTime - l.now
 	l.now = boottime.Now()
 	l.load.recordIteration(workTime, l.now-startTime)
@@ -196,7 +204,7 @@ func (l *Loop) armTimer(deadline time.Duration) {
 //
 // A loaded loop then also serves what has arrived meanwhile, so that it makes fewer and larger writes.
 func (l *Loop) Dispatch() {
-	hasEvents := l.eventCount > 0
+	hasEvents := l.hasInput()
 	if l.dispatchEvents(); hasEvents && l.load.isLoaded() && boottime.Now()-l.now < maxBatchTime {
 		l.pollEvents()
 		l.collector.tune(l.now)
@@ -205,6 +213,7 @@ func (l *Loop) Dispatch() {
 }
 
 func (l *Loop) dispatchEvents() {
+	l.memorySource.DispatchInput()
 	for index, event := range l.events[:l.eventCount] {
 		if index > 0 && boottime.Now()-l.now > maxDispatchTime {
 			l.eventCount = copy(l.events[:], l.events[index:l.eventCount])
