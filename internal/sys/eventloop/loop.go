@@ -52,9 +52,6 @@ type Loop struct {
 	generation      int32
 	now             time.Duration
 
-	memorySource       MemorySource
-	isPollingRequested bool
-
 	timerDescriptor int
 	timerDeadline   time.Duration
 
@@ -73,7 +70,6 @@ type Loop struct {
 func New() (*Loop, error) {
 	loop := &Loop{
 		timerDeadline:    NoDeadline,
-		memorySource:     noMemorySource{},
 		bufferLimitBytes: math.MaxInt64,
 		readBuffer:       make([]byte, MaxReadLength),
 		now:              boottime.Now(),
@@ -159,17 +155,13 @@ func (l *Loop) Wait(deadline time.Duration) (now time.Duration) {
 		l.pollEvents()
 	default:
 		l.armTimer(deadline)
-		switch {
-		case l.memorySource.HasInput():
-			l.pollEvents()
-		case l.load.isLoaded() || l.isPollingRequested:
+		if l.load.isLoaded() {
 			l.waiter.pollUntil(startTime + maxPollTime)
 		}
-		if !l.hasInput() && !l.memorySource.PrepareSleep() {
+		if l.eventCount == 0 {
 			l.waiter.waitForEvents()
 		}
 	}
-	l.isPollingRequested = false
 	workTime := startTime - l.now
 	l.now = boottime.Now()
 	l.load.recordIteration(workTime, l.now-startTime)
@@ -204,7 +196,7 @@ func (l *Loop) armTimer(deadline time.Duration) {
 //
 // A loaded loop then also serves what has arrived meanwhile, so that it makes fewer and larger writes.
 func (l *Loop) Dispatch() {
-	hasEvents := l.hasInput()
+	hasEvents := l.eventCount > 0
 	if l.dispatchEvents(); hasEvents && l.load.isLoaded() && boottime.Now()-l.now < maxBatchTime {
 		l.pollEvents()
 		l.collector.tune(l.now)
@@ -213,7 +205,6 @@ func (l *Loop) Dispatch() {
 }
 
 func (l *Loop) dispatchEvents() {
-	l.memorySource.DispatchInput()
 	for index, event := range l.events[:l.eventCount] {
 		if index > 0 && boottime.Now()-l.now > maxDispatchTime {
 			l.eventCount = copy(l.events[:], l.events[index:l.eventCount])

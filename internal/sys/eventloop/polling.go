@@ -29,7 +29,7 @@ func (m *loadMeter) isLoaded() bool { return m.excessWorkTime >= loadedWorkTime 
 // pollUntil polls until there is an event or until deadline. It gives up if another thread needs the processor.
 func (w *waiter) pollUntil(deadline time.Duration) {
 	w.setBusy(true)
-	for w.loop.pollEvents(); !w.loop.hasInput() && w.mayYield() && boottime.Now() < deadline; w.loop.pollEvents() {
+	for w.loop.pollEvents(); w.loop.eventCount == 0 && w.mayYield() && boottime.Now() < deadline; w.loop.pollEvents() {
 		w.yieldProcessor()
 	}
 }
