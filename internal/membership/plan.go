@@ -141,7 +141,7 @@ func recordEpoch(c *replicated.Change) {
 }
 
 // listShardMoves names backups only if hasBackups is set, since only a demotion replaces a silent one.
-func (d *draft) listShardMoves(hasBackups bool) (moves [][2]uint16, backupMoves replicated.BackupMoveList) {
+func (d *draft) listShardMoves(hasBackups bool) (moves replicated.MoveList, backupMoves replicated.BackupMoveList) {
 	shards, backups := d.assignShards()
 	current := view.View{Backups: d.Backups}
 	for index, shard := range shards {

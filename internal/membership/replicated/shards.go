@@ -1,9 +1,10 @@
 package replicated
 
 import (
-	"encoding/base64"
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -11,22 +12,25 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 )
 
-// ShardTable is encoded as hexadecimal text with six bytes for each shard.
+// ShardTable is encoded as tabletext.go describes, like the other tables of this file.
 type ShardTable []view.Shard
 
-const encodedShardLength = 6
-
-// MarshalText implements encoding.TextMarshaler.
-func (t ShardTable) MarshalText() ([]byte, error) {
-	data := make([]byte, 0, len(t)*encodedShardLength)
-	for _, shard := range t {
-		data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(data, uint16(shard.Owner)), shard.Epoch)
-	}
-	return hex.AppendEncode(nil, data), nil
+var shardCodec = tableCodec[view.Shard]{
+	limits:  []uint32{math.MaxUint16, math.MaxUint32},
+	toRow:   func(shard view.Shard) row { return row{uint32(shard.Owner), shard.Epoch} },
+	fromRow: func(r row) view.Shard { return view.Shard{Owner: view.MemberID(r[0]), Epoch: r[1]} },
 }
 
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (t *ShardTable) UnmarshalText(text []byte) error {
+// MarshalText implements encoding.TextMarshaler.
+func (t ShardTable) MarshalText() ([]byte, error) { return shardCodec.encodeTable(t), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler. Up to stored format 5, text is hexadecimal, with six bytes for each shard.
+func (t *ShardTable) UnmarshalText(text []byte) (err error) {
+	const encodedShardLength = 6
+	if bytes.HasPrefix(text, []byte(tablePrefix)) {
+		*t, err = shardCodec.decodeTable(text)
+		return err
+	}
 	data, err := hex.AppendDecode(nil, text)
 	if err != nil || len(data)%encodedShardLength != 0 {
 		return fmt.Errorf("shard table of %d characters is malformed", len(text))
@@ -39,89 +43,92 @@ func (t *ShardTable) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Half of the shards can get other replicas in one view, and the voters keep many changes in memory. So these tables
-// are Base64 text of varints, each of which is the difference from the same field of the row before.
-
-func encodeRows(rowCount int, getRow func(index int) []uint32) []byte {
-	var data []byte
-	var previous []uint32
-	for index := range rowCount {
-		row := getRow(index)
-		if previous == nil {
-			previous = make([]uint32, len(row))
-		}
-		for column, value := range row {
-			data = binary.AppendVarint(data, int64(value)-int64(previous[column]))
-		}
-		copy(previous, row)
-	}
-	return base64.StdEncoding.AppendEncode(nil, data)
-}
-
-// decodeRows passes each row to addRow. limits has the largest value of each field.
-func decodeRows(text []byte, limits []uint32, addRow func(row []uint32)) error {
-	data, err := base64.StdEncoding.AppendDecode(nil, text)
-	if err != nil {
-		return fmt.Errorf("table of %d characters is malformed: %w", len(text), err)
-	}
-	for row := make([]uint32, len(limits)); len(data) > 0; addRow(row) {
-		for column, limit := range limits {
-			difference, length := binary.Varint(data)
-			value := int64(row[column]) + difference
-			if length <= 0 || value < 0 || value > int64(limit) {
-				return fmt.Errorf("table of %d characters is malformed in field %d of a row", len(text), column)
-			}
-			row[column], data = uint32(value), data[length:]
-		}
-	}
-	return nil
-}
-
 // BackupTable is empty, or has the length of the ShardTable.
 type BackupTable []view.Backup
 
-// MarshalText implements encoding.TextMarshaler.
-func (t BackupTable) MarshalText() ([]byte, error) {
-	var row [7]uint32
-	return encodeRows(len(t), func(index int) []uint32 {
-		b := &t[index]
-		row = [...]uint32{
+var backupCodec = tableCodec[view.Backup]{
+	limits: []uint32{math.MaxUint16, math.MaxUint16, math.MaxUint16, math.MaxUint16, math.MaxUint16, view.MaxEpoch, view.MaxEpoch},
+	toRow: func(b view.Backup) row {
+		return row{
 			uint32(b.Member), uint32(b.Arbiter), uint32(b.PreviousOwner), uint32(b.Previous.Member), uint32(b.Previous.Arbiter), b.Epoch, b.PreviousEpoch,
 		}
-		return row[:]
-	}), nil
+	},
+	fromRow: func(r row) view.Backup {
+		return view.Backup{
+			Replicas: view.Replicas{Member: view.MemberID(r[0]), Arbiter: view.MemberID(r[1])}, Epoch: r[5],
+			Previous: view.Replicas{Member: view.MemberID(r[3]), Arbiter: view.MemberID(r[4])}, PreviousEpoch: r[6],
+			PreviousOwner: view.MemberID(r[2]),
+		}
+	},
 }
 
+// MarshalText implements encoding.TextMarshaler.
+func (t BackupTable) MarshalText() ([]byte, error) { return backupCodec.encodeTable(t), nil }
+
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (t *BackupTable) UnmarshalText(text []byte) error {
-	*t = nil
-	return decodeRows(text, append(slices.Repeat([]uint32{math.MaxUint16}, 5), view.MaxEpoch, view.MaxEpoch), func(row []uint32) {
-		*t = append(*t, view.Backup{
-			Replicas: view.Replicas{Member: view.MemberID(row[0]), Arbiter: view.MemberID(row[1])}, Epoch: row[5],
-			Previous: view.Replicas{Member: view.MemberID(row[3]), Arbiter: view.MemberID(row[4])}, PreviousEpoch: row[6],
-			PreviousOwner: view.MemberID(row[2]),
-		})
-	})
+func (t *BackupTable) UnmarshalText(text []byte) (err error) {
+	*t, err = backupCodec.decodeTable(text)
+	return err
+}
+
+// MoveList holds pairs of a shard index and its new owner, which may be the previous one.
+type MoveList [][2]uint16
+
+var moveCodec = tableCodec[[2]uint16]{
+	limits:  []uint32{math.MaxUint16, math.MaxUint16},
+	toRow:   func(move [2]uint16) row { return row{uint32(move[0]), uint32(move[1])} },
+	fromRow: func(r row) [2]uint16 { return [2]uint16{uint16(r[0]), uint16(r[1])} },
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (l MoveList) MarshalText() ([]byte, error) { return encodeMoves(&moveCodec, l), nil }
+
+// UnmarshalJSON implements json.Unmarshaler. Up to stored format 5, data is an array.
+func (l *MoveList) UnmarshalJSON(data []byte) (err error) {
+	var text string
+	if data[0] != '"' {
+		return json.Unmarshal(data, (*[][2]uint16)(l))
+	} else if err = json.Unmarshal(data, &text); err == nil {
+		*l, err = decodeMoves(&moveCodec, []byte(text))
+	}
+	return err
 }
 
 // BackupMoveList holds triples of a shard index and its new view.Replicas.
 type BackupMoveList [][3]uint16
 
-// MarshalText implements encoding.TextMarshaler.
-func (l BackupMoveList) MarshalText() ([]byte, error) {
-	var row [3]uint32
-	return encodeRows(len(l), func(index int) []uint32 {
-		row = [...]uint32{uint32(l[index][0]), uint32(l[index][1]), uint32(l[index][2])}
-		return row[:]
-	}), nil
+var backupMoveCodec = tableCodec[[3]uint16]{
+	limits:  []uint32{math.MaxUint16, math.MaxUint16, math.MaxUint16},
+	toRow:   func(move [3]uint16) row { return row{uint32(move[0]), uint32(move[1]), uint32(move[2])} },
+	fromRow: func(r row) [3]uint16 { return [3]uint16{uint16(r[0]), uint16(r[1]), uint16(r[2])} },
 }
 
+// MarshalText implements encoding.TextMarshaler.
+func (l BackupMoveList) MarshalText() ([]byte, error) { return encodeMoves(&backupMoveCodec, l), nil }
+
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (l *BackupMoveList) UnmarshalText(text []byte) error {
-	*l = nil
-	return decodeRows(text, slices.Repeat([]uint32{math.MaxUint16}, 3), func(row []uint32) {
-		*l = append(*l, [3]uint16{uint16(row[0]), uint16(row[1]), uint16(row[2])})
-	})
+func (l *BackupMoveList) UnmarshalText(text []byte) (err error) {
+	*l, err = decodeMoves(&backupMoveCodec, text)
+	return err
+}
+
+// encodeMoves makes each shard index relative to the one before, modulo 2^16, so that the rows repeat.
+func encodeMoves[T [2]uint16 | [3]uint16](codec *tableCodec[T], moves []T) []byte {
+	relative := slices.Clone(moves)
+	for index := 1; index < len(moves); index++ {
+		relative[index][0] -= moves[index-1][0]
+	}
+	return codec.encodeTable(relative)
+}
+
+func decodeMoves[T [2]uint16 | [3]uint16](codec *tableCodec[T], text []byte) ([]T, error) {
+	moves, err := codec.decodeTable(text)
+	if bytes.HasPrefix(text, []byte(tablePrefix)) { // Stored format 5 has absolute indexes.
+		for index := 1; index < len(moves); index++ {
+			moves[index][0] += moves[index-1][0]
+		}
+	}
+	return moves, err
 }
 
 // applyMoves replaces the tables that c changes. A cluster has no BackupTable before its first backup.

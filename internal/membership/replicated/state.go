@@ -228,10 +228,9 @@ type State struct {
 type Change struct {
 	Header
 	// Members has the added and modified servers and workers, sorted by ID.
-	Members    []Record    `json:"members,omitempty"`
-	Departures []Departure `json:"departures,omitempty"`
-	// Moves holds pairs of a shard index and its new owner, which may be the previous one.
-	Moves       [][2]uint16    `json:"moves,omitempty"`
+	Members     []Record       `json:"members,omitempty"`
+	Departures  []Departure    `json:"departures,omitempty"`
+	Moves       MoveList       `json:"moves,omitempty"`
 	BackupMoves BackupMoveList `json:"backup_moves,omitempty"`
 }
 

@@ -5,9 +5,9 @@
 // membership.db is a bbolt file with the bucket membership. A release refuses a later format version than its own. At
 // its first write after a start, the daemon atomically replaces the file with a new one in the current format.
 //
-//   - format: 5. Earlier versions lack some optional fields of state and are read as they are: version 4 has no workers,
-//     racks or sites, version 3 also no sealed_parameters, version 2 no demotions, and version 1 no stopped voters
-//     and idle members
+//   - format: 6. Earlier versions have longer texts for the tables of shards; see package replicated. They also lack some
+//     optional fields of state, and are read as they are: version 4 has no workers, racks or sites,
+//     version 3 also no sealed_parameters, version 2 no demotions, and version 1 no stopped voters and idle members
 //   - state: JSON, replaced as a whole: cluster ID, node number, generation, highest epoch, last known voters, and
 //     the optional witness record (latest term and version, reserved term). On a voter also the Raft ID, term, vote,
 //     commit index, applied state and later entries, and the optional disk ID, claimed term and claims of the

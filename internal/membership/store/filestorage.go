@@ -30,8 +30,8 @@ const (
 	// damagedSuffix ends the name under which a damaged database is kept once it is replaced.
 	damagedSuffix = ".damaged"
 	// formatVersion is the version of the stored format that this release writes. It
-	// also reads the earlier ones, which have a subset of the fields.
-	formatVersion = 5
+	// also reads the earlier ones, which have a subset of the fields and longer texts for the tables of shards.
+	formatVersion = 6
 	// maxFormatLength bounds the digits of a format version. A longer value is damage.
 	maxFormatLength = 4
 

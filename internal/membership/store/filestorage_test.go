@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -132,10 +133,10 @@ func updateBucket(t *testing.T, directory string, update func(*bbolt.Bucket) err
 }
 
 func TestLoadRejectsUnreadableState(t *testing.T) {
-	for expected, key := range map[string][]byte{`format version "6"`: formatKey, "checksum does not match": stateKey} {
+	for expected, key := range map[string][]byte{`format version "7"`: formatKey, "checksum does not match": stateKey} {
 		directory := t.TempDir()
 		saveVoterState(t, directory)
-		updateBucket(t, directory, func(bucket *bbolt.Bucket) error { return bucket.Put(key, []byte("6")) })
+		updateBucket(t, directory, func(bucket *bbolt.Bucket) error { return bucket.Put(key, []byte("7")) })
 		_, err := loadDirectory(t, directory)
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected one that contains %q", err, expected)
@@ -147,14 +148,16 @@ func TestLoadRejectsUnreadableState(t *testing.T) {
 }
 
 // The files are those of a voter of commits b575e8e, a0055ae and twice da295f6, after one of four nodes had left.
-// Never regenerate them.
+// The last is of 0d8a3a3, after a restart. Never regenerate them, or the checksums of the tables that those commits read.
 func TestEarlierFormatsOpenWhole(t *testing.T) {
-	for _, name := range []string{"format1", "format2", "format3", "format4"} {
-		t.Run(name, func(t *testing.T) { checkMigration(t, "testdata/"+name+".db.gz") })
+	for name, tableChecksum := range map[string]uint32{
+		"format1": 0x930bbc40, "format2": 0x63a6d891, "format3": 0x7ddd4702, "format4": 0xf769b7e8, "format5": 0x9129c5ca,
+	} {
+		t.Run(name, func(t *testing.T) { checkMigration(t, "testdata/"+name+".db.gz", tableChecksum) })
 	}
 }
 
-func checkMigration(t *testing.T, compressedPath string) {
+func checkMigration(t *testing.T, compressedPath string, tableChecksum uint32) {
 	compressed, err := os.ReadFile(compressedPath)
 	requireNoError(t, err)
 	reader, err := gzip.NewReader(bytes.NewReader(compressed))
@@ -169,12 +172,21 @@ func checkMigration(t *testing.T, compressedPath string) {
 
 	database, err := bbolt.Open(storage.path, 0, &bbolt.Options{ReadOnly: true})
 	requireNoError(t, err)
-	var original, reencoded any
+	var original, reencoded map[string]any
 	requireNoError(t, errors.Join(json.Unmarshal(codec.EncodeJSON(stored), &reencoded), database.View(func(transaction *bbolt.Tx) error {
 		return json.Unmarshal(transaction.Bucket(bucketName).Get(stateKey), &original)
 	}), database.Close()))
-	if stored.Log == nil || !reflect.DeepEqual(reencoded, original) {
-		t.Errorf("the loaded state is not a voter's, or lacks part of the file: %.500s", codec.EncodeJSON(stored))
+	if actual := computeChecksum(fmt.Append(nil, stored.Log.State.Shards, stored.Log.State.Backups)); actual != tableChecksum {
+		t.Errorf("checksum of the loaded tables = %#x, expected %#x", actual, tableChecksum)
+	}
+	for _, document := range []map[string]any{original, reencoded} { // The tables have another text now.
+		log, _ := document["log"].(map[string]any)
+		state, _ := log["state"].(map[string]any)
+		delete(state, "shards")
+		delete(state, "backups")
+	}
+	if !reflect.DeepEqual(reencoded, original) {
+		t.Errorf("the loaded state lacks part of the file: %.500s", codec.EncodeJSON(stored))
 	}
 
 	requireNoError(t, errors.Join(storage.Save(stored), storage.Close()))
@@ -184,8 +196,8 @@ func checkMigration(t *testing.T, compressedPath string) {
 		t.Errorf("the migration changed the state to %.500s", codec.EncodeJSON(migrated))
 	}
 	updateBucket(t, directory, func(bucket *bbolt.Bucket) error {
-		if format := string(bucket.Get(formatKey)); format != "5" {
-			t.Errorf("format version = %q after a write, expected 5", format)
+		if format := string(bucket.Get(formatKey)); format != "6" {
+			t.Errorf("format version = %q after a write, expected 6", format)
 		}
 		return nil
 	})
