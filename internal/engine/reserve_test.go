@@ -12,7 +12,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
-	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -180,7 +179,6 @@ func TestIdleDelegatesDoNotFillTheirMaster(t *testing.T) {
 }
 
 func TestDelegatesOfManyFilesFitOnASmallMaster(t *testing.T) {
-	knownissue.ExpectFailure(t, "requests were refused")
 	const nodeCount, groupCount = 8, 40
 	c := newTestCluster(t, nodeCount, 8<<20, firstNodeMasters)
 	request := wire.Request{Modes: selectWrite(resource.PR), Flags: wire.FlagAllowDelegation}
@@ -196,6 +194,20 @@ func TestDelegatesOfManyFilesFitOnASmallMaster(t *testing.T) {
 	c.runFor(time.Minute)
 	c.lock(0, 1, []byte("unrelated"), resource.EX, 0)
 	c.expectEvent(wire.EventGranted)
+}
+
+func TestDelegationOfUnpopularFilesTakesLittleMemory(t *testing.T) {
+	const nodeCount, groupCount, capBytes = 4, 50, 8 << 20
+	c := newTestCluster(t, nodeCount, capBytes, firstNodeMasters)
+	for index := range (nodeCount - 1) * groupCount * 100 {
+		nodeIndex := 1 + index/100%(nodeCount-1)
+		c.lock(nodeIndex, 0, fmt.Appendf(nil, "/shot/%d/a.%02d", index/100, index%100), resource.PR, wire.FlagAllowDelegation)
+		c.unlock(nodeIndex, c.expectEvent(wire.EventGranted).Grants[0].Handle)
+		c.exchange()
+	}
+	if usedBytes := c.engines[0].CountRecordBytes(); usedBytes < capBytes/32 || usedBytes > capBytes/16 {
+		t.Errorf("the master uses %d bytes, expected between 1/32 and 1/16 of its cap of %d", usedBytes, capBytes)
+	}
 }
 
 func TestConversionsLeaveTheReserveFree(t *testing.T) {

@@ -24,8 +24,9 @@ const (
 	// A request that cannot be delegated keeps the group from being offered for about twice maxWriteScore that can.
 	// Once the group has delegates, only a request that recalls a resource counts, and keeps further ones from being opened.
 	maxWriteScore = 7
-	// The terms of a node take at most 1/capPerTermBytes of its cap.
-	capPerTermBytes = 32
+	// The terms of a node take at most 1/capPerTermBytes of its cap. Beyond 1/capPerSpeculativeBytes they get only
+	// popular resources, whose further locks would take more memory than their records.
+	capPerTermBytes, capPerSpeculativeBytes = 8, 32
 )
 
 var (
@@ -115,7 +116,21 @@ func (d *Delegator) recordUse(cell arena.Cell, groupCopy *Copy, owner view.Membe
 	if groupCopy.flags >= writeScoreUnit && d.Random.Uint32()%2 == 0 {
 		groupCopy.flags -= writeScoreUnit
 	}
-	return owner != d.Self && d.canDelegate(cell, groupCopy)
+	return owner != d.Self && d.canDelegate(cell, groupCopy) &&
+		(groupCopy.HasDelegates() || d.selectAffordableKinds(cell, acquisition.File, listDelegableKinds(acquisition)) != 0)
+}
+
+// selectAffordableKinds returns those of kinds for which the terms have memory. kinds has a bit for each kind of file.
+func (d *Delegator) selectAffordableKinds(cell arena.Cell, file resource.File, kinds uint8) uint8 {
+	if store.ToBytes(d.heapCells) < d.CapBytes/capPerSpeculativeBytes {
+		return kinds
+	}
+	for kind := range resource.Kind(resource.KindCount) {
+		if kinds>>kind&1 != 0 && !d.table.HasLocks(locktable.Address{Group: cell, File: file, Kind: kind}, delegation.PopularReaderCount) {
+			kinds &^= 1 << kind
+		}
+	}
+	return kinds
 }
 
 // canDelegate reports whether a copy takes another delegate or resource.
@@ -216,7 +231,7 @@ func (d *Delegator) delegateResources(cell arena.Cell, current *term, reader *de
 			newKinds |= 1 << kind
 		}
 	}
-	found = d.openResources(groupCopy, current, file, found, newKinds)
+	found = d.openResources(cell, current, file, found, newKinds)
 	d.resources = d.resources[:0].Append(file, current.AddReader(reader, found, kinds))
 	class, readBytes := network.Reply, len(d.resources)
 	if d.Network.HasCredit(reader.Member, network.Bulk) {
@@ -238,8 +253,9 @@ func (d *Delegator) delegateResources(cell arena.Cell, current *term, reader *de
 
 // openResources adds readable kinds of a file to a term if it may, and returns the new value of found.
 // It waits for the recall of the file's other kinds, or a request for several would never find all of them returned.
-func (d *Delegator) openResources(groupCopy *Copy, current *term, file resource.File, found delegation.File, kinds uint8) delegation.File {
-	if kinds &^= found.GetKinds(); kinds == 0 || d.isWrittenOften(groupCopy) || current.IsFileRecalled(found) {
+func (d *Delegator) openResources(cell arena.Cell, current *term, file resource.File, found delegation.File, kinds uint8) delegation.File {
+	kinds = d.selectAffordableKinds(cell, file, kinds&^found.GetKinds())
+	if kinds == 0 || d.isWrittenOften(d.copies.GetCopy(cell)) || current.IsFileRecalled(found) {
 		return found
 	}
 	return current.Open(file, found, kinds, d.AdvanceClock(1))

@@ -63,7 +63,7 @@ func (d *Delegator) readLockedFilesAhead(cell arena.Cell, current *term, reader 
 			reader.SetPosition(file)
 		}
 		if readableKinds &= kinds; readableKinds != 0 {
-			found := d.openResources(groupCopy, current, file, current.FindFile(file), readableKinds)
+			found := d.openResources(cell, current, file, current.FindFile(file), readableKinds)
 			d.resources = d.resources.Append(file, current.AddHolder(reader, found, readableKinds))
 		}
 	}
