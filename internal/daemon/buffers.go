@@ -104,7 +104,7 @@ func (d *Daemon) chargeBuffers() {
 		d.checkHeap()
 	}
 	totalBytes := d.loop.GetBufferBytes() + buffers.deferredBytes + buffers.adminBytes + buffers.lockBytes +
-		int64(len(d.clients))*clientBytes + d.mesh.GetMemoryBytes()
+		int64(len(d.clients))*clientBytes + d.mesh.GetMemoryBytes() + d.rings.countBytes()
 	// A few handshakes and scrapes can run under any cap. What they take above their share is part of an idle daemon.
 	totalBytes += min(d.transport.GetHandshakeBytes(), buffers.limits.handshakeBytes)
 	totalBytes += min(d.metricsConnections.countBytes(), buffers.limits.metricsBytes)

@@ -101,6 +101,8 @@ func (c *client) handleRequest(request *wire.Request) {
 		c.failRequest(request.ID, wire.StatusInvalid, wire.Labels(request.Labels).Check())
 	case request.Type == wire.RequestAdmin:
 		c.handleAdminRequest(request)
+	case request.Type == wire.RequestRings:
+		c.handleRingRequest()
 	case c.resumption.phase != resumptionNone || request.Type == wire.RequestResume || request.Type == wire.RequestEndReplay:
 		c.handleResumptionRequest(request)
 	case request.Type == wire.RequestLock && c.daemon.drain.isDraining && c.isRefusedByDrain():

@@ -138,6 +138,7 @@ type loopState struct {
 	idleClients []*client
 	scheduler   scheduler
 	buffers     bufferAccount
+	rings       ringTable
 	waitTimes   waitTimes
 	longWaits   longWaitReport
 

@@ -199,6 +199,7 @@ func (d *Daemon) applyLease(deadline time.Duration) {
 		return
 	}
 	d.mesh.RecordRenewal(d.now-(deadline-membership.GetLeaseDuration(d.config.FailureTimeout)), d.config.FailureTimeout/renewalTimeoutDivisor)
+	d.rings.revokeUnused(d.now)
 	d.saveStalledClients()
 	d.publishProxyLease()
 	d.recordMemoryUsage(false)

@@ -48,6 +48,8 @@ const (
 	EventResuming
 	// EventResumed follows RequestEndReplay, once all that the node's clients have not replayed is released.
 	EventResumed
+	// EventRings answers RequestRings. Unless the daemon refuses, the descriptor of the rings is sent with it.
+	EventRings
 )
 
 // CloseConfirmation is the payload of the EventFatal that answers the end of a client's output, once the next daemon
@@ -150,7 +152,7 @@ func (e *Event) Append(buffer []byte) []byte {
 		for kind := 0; kind < resource.KindCount && e.Version >= ReplayVersion; kind++ {
 			buffer = appendUint32(buffer, e.Grants[kind].Handle)
 		}
-	case EventResuming, EventResumed:
+	case EventResuming, EventResumed, EventRings:
 	case EventReleased, EventReclaim:
 		buffer = appendUint32(buffer, e.Handle)
 	case EventDowngraded, EventBlocking, EventContended:
@@ -206,7 +208,7 @@ func (e *Event) Decode(body []byte) error {
 				e.Grants[kind].Handle = reader.ReadUint32()
 			}
 		}
-	case EventResuming, EventResumed:
+	case EventResuming, EventResumed, EventRings:
 	case EventReleased, EventReclaim:
 		e.Handle = reader.ReadUint32()
 	case EventDowngraded, EventBlocking, EventContended:

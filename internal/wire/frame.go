@@ -8,7 +8,7 @@ import (
 // The client protocol versions that this release speaks.
 const (
 	MinClientVersion = 1
-	MaxClientVersion = 5
+	MaxClientVersion = 6
 
 	// clockVersion is the first version whose EventWelcome has a Clock.
 	clockVersion = 2
@@ -16,6 +16,8 @@ const (
 	ReplayVersion = 3
 	// LabelVersion is the first version whose lock requests can have labels.
 	LabelVersion = 5
+	// RingVersion is the first version with RequestRings.
+	RingVersion = 6
 	// timeoutVersion is the first version whose EventWelcome has the daemon's failure_timeout.
 	timeoutVersion = 4
 	// fencingVersion is the first version whose EventWelcome has IsFencedByLease.

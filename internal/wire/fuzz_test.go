@@ -18,6 +18,7 @@ var testRequests = []Request{
 	{Type: RequestUnlock, Handle: 2, Flags: FlagInvalidate},
 	{Type: RequestCancel, ID: 1},
 	{Type: RequestAdmin, ID: 1, Payload: []byte("{}")},
+	{Type: RequestRings},
 }
 
 var testEvents = []Event{
@@ -33,6 +34,7 @@ var testEvents = []Event{
 	{Type: EventAdmin, ID: 1, Payload: []byte("{}")},
 	{Type: EventMembership, Payload: []byte("{}")},
 	{Type: EventFatal, Payload: []byte("reason")},
+	{Type: EventRings},
 }
 
 type frame[T any] interface {

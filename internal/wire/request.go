@@ -42,6 +42,8 @@ const (
 	RequestResume
 	// RequestEndReplay says that each held lock's replay has been granted, and each waiting request's has been sent.
 	RequestEndReplay
+	// RequestRings asks for shared-memory rings. EventRings answers it.
+	RequestRings
 )
 
 // Flags modifies a request. It is encoded as an unsigned varint, so the first seven flags take one byte.
@@ -225,7 +227,7 @@ func (r *Request) Append(buffer []byte) []byte {
 		buffer = append(appendUint32(buffer, r.ID), r.Payload...)
 	case RequestResume:
 		buffer = appendUint64(buffer, r.Token)
-	case RequestEndReplay:
+	case RequestEndReplay, RequestRings:
 	}
 	return finishFrame(buffer, start)
 }
@@ -264,7 +266,7 @@ func (r *Request) Decode(body []byte) error {
 		r.Payload = reader.ReadBytes(reader.Len())
 	case RequestResume:
 		r.Token = reader.ReadUint64()
-	case RequestEndReplay:
+	case RequestEndReplay, RequestRings:
 	default:
 		reader.Require(false)
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 )
 
 const (
@@ -33,12 +35,20 @@ func (c *Client) tryStartCallerRead(overlapsOtherRequest bool) bool {
 // flushAndReadAsCaller sends the pending requests, unlocks the client's mutex and reads once.
 func (c *Client) flushAndReadAsCaller() {
 	r := &c.reader
-	err := c.socket.SetWaitEnabled(false)
-	c.flushAndUnlock()
-	length, readErr := c.socket.TryRead(r.buffer[r.bufferLength:], callerReadTimeout)
+	var length int
+	var err error
+	if r.tryOpenRing() {
+		c.flushAndUnlock()
+		length, err = r.readRing()
+		if length == 0 && err == nil {
+			length, err = r.readSocket(func() {})
+		}
+	} else {
+		length, err = r.readSocket(c.flushAndUnlock)
+	}
 	r.isCaller = true
-	err = cmp.Or(r.dispatchInput(length), c.socket.SetWaitEnabled(true), readErr, err)
-	r.isCaller = false
+	err = cmp.Or(r.dispatchInput(length), err)
+	r.isCaller, r.rings.callEndTime = false, boottime.Now()
 	if err != nil && !c.canResumeAfter(err) { // The reading goroutine also gets the end of file.
 		c.terminateAfterRead(err)
 	}
@@ -53,6 +63,15 @@ func (c *Client) flushAndReadAsCaller() {
 			c.terminateAfterRead(err)
 		}
 	}()
+}
+
+// readSocket calls send, and then reads the socket once without waking the reading goroutine.
+func (r *eventReader) readSocket(send func()) (int, error) {
+	socket := r.client.socket
+	err := socket.SetWaitEnabled(false)
+	send()
+	length, readErr := socket.TryRead(r.buffer[r.bufferLength:], callerReadTimeout)
+	return length, cmp.Or(socket.SetWaitEnabled(true), readErr, err)
 }
 
 // canDeliver reports whether the current goroutine may run the queued deliveries.

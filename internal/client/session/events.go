@@ -47,6 +47,7 @@ type eventReader struct {
 	inlineError  error // the failure of dispatchInline
 	bufferLength int
 	buffer       []byte
+	rings        ringPolicy
 }
 
 // readEvents runs until the connection ends, and then fails the unanswered requests.
@@ -167,7 +168,10 @@ func (r *eventReader) handleFrame(frame []byte) error {
 	case wire.EventLease:
 		return r.handleLease(event.LeaseDeadline)
 	case wire.EventGranted, wire.EventFailed, wire.EventAdmin, wire.EventQueued:
+		r.rings.recordAnswer(event)
 		return r.handleAnswer(event)
+	case wire.EventRings:
+		r.handleRings()
 	case wire.EventReleased:
 		r.handleConfirmation(c.releases, event.Handle, NL)
 	case wire.EventDowngraded:
@@ -197,6 +201,7 @@ func (r *eventReader) handleWelcome(event *wire.Event) error {
 	r.client.session.timeoutMilliseconds = event.RetryMilliseconds
 	r.client.supportsRanges, r.client.isFencedByLease = event.Version > 1, event.IsFencedByLease
 	r.client.supportsLabels = event.Version >= wire.LabelVersion || r.client.session.Reconnect == nil && event.Version > 1
+	r.rings.isSupported = event.Version >= wire.RingVersion
 	r.isWelcomed, r.client.node = true, event.Node
 	r.client.compareClocks(event.Clock)
 	err := r.handleLease(event.LeaseDeadline)

@@ -59,7 +59,7 @@ func (c *Client) Freeze() (*FrozenSession, *net.UnixConn, error) {
 	defer c.mutex.Unlock()
 	var socket *net.UnixConn
 	err := cmp.Or(c.err, errSessionBusy)
-	if c.err == nil && c.socket != nil && c.session.token != 0 && c.requests.activeCount == 0 &&
+	if c.err == nil && c.socket != nil && c.session.token != 0 && c.requests.activeCount == 0 && !c.reader.rings.isRequested &&
 		!c.output.isWriting && len(c.output.pending)+len(c.reader.deferred) == 0 {
 		socket, err = c.socket.Duplicate()
 	}

@@ -39,7 +39,8 @@ type replayer struct {
 	paused *pausedState
 
 	connection *unixsocket.DirectConn
-	// token and timeoutMilliseconds are those of the last EventWelcome.
+	// version, token and timeoutMilliseconds are those of the last EventWelcome.
+	version             uint16
 	token               uint64
 	timeoutMilliseconds uint32
 	// isResuming says that the daemon has accepted the old session.
@@ -161,7 +162,7 @@ func (p *replayer) openSession(session *sessionState) (isRefused bool, err error
 		return true, fmt.Errorf("the daemon of node %d answered with token %d: expected node %d and a nonzero token",
 			welcome.Node, welcome.Token, c.node)
 	}
-	p.token, p.timeoutMilliseconds = welcome.Token, welcome.RetryMilliseconds
+	p.version, p.token, p.timeoutMilliseconds = welcome.Version, welcome.Token, welcome.RetryMilliseconds
 	c.mutex.Lock()
 	c.helloClock = helloClock
 	c.compareClocks(welcome.Clock)

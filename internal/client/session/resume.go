@@ -182,6 +182,7 @@ func (r *eventReader) continueSession(next *replayer) {
 	c.session.timeoutMilliseconds = next.timeoutMilliseconds
 	// The grants that the previous daemon sent during a suspension are requested or replayed again.
 	r.deferred, r.isSuspended = nil, c.Suspended()
+	r.rings = ringPolicy{isSupported: next.version >= wire.RingVersion}
 	calls := c.output.pending
 	c.output.pending = nil
 	// translations maps the old handles that occur in calls to the new ones.

@@ -91,7 +91,9 @@ func (s *Session) readRequest(timeout time.Duration) (request wire.Request, err 
 		}
 		if s.input = rest; body != nil {
 			request = wire.Request{}
-			if err := request.Decode(body); err != nil || !s.answerIntention(request) {
+			if err := request.Decode(body); request.Type == wire.RequestRings {
+				s.SendEvents(wire.Event{Type: wire.EventRings})
+			} else if err != nil || !s.answerIntention(request) {
 				return request, err
 			}
 			continue

@@ -58,6 +58,9 @@ type Connection struct {
 	sendCapacity int32
 
 	input, output byteQueue
+	// inputOffset and outputOffset count the bytes received and sent.
+	inputOffset, outputOffset uint64
+	rings                     *connectionRings // nil unless AttachRings has succeeded
 
 	isDirty       bool
 	isBlocked     bool // the socket is full
@@ -93,6 +96,7 @@ func (c *Connection) Send(data []byte) {
 func (c *Connection) SendAndFlush(data []byte) {
 	if c.output.length == 0 && !c.IsBlocked() {
 		count, _ := sendBytes(c.descriptor, data) // Flush gets any error again.
+		c.recordSocketWrite(count)
 		if data = data[count:]; len(data) == 0 {
 			return
 		}
@@ -133,7 +137,7 @@ func (c *Connection) SetReadLength(length int) {
 // HasUnreadOutput reports whether the other side of a Unix socket has yet to read some of what was sent.
 func (c *Connection) HasUnreadOutput() bool {
 	length, err := unix.IoctlGetInt(c.descriptor, unix.SIOCOUTQ)
-	return err == nil && length > 0
+	return err == nil && length > 0 || c.rings != nil && c.rings.Output.HasUnreadBytes()
 }
 
 // GetOutputLength returns the number of bytes that wait to be sent.
@@ -174,6 +178,7 @@ func (c *Connection) Close() {
 	}
 	c.sendOutput()
 	c.isClosed = true
+	c.releaseRings()
 	c.breakOutput()
 	c.input.discardBytes(&c.loop.pool, c.input.length)
 	c.loop.closeSource(c.descriptor)
@@ -225,11 +230,14 @@ func (c *Connection) markDirty() {
 }
 
 func (c *Connection) sendOutput() {
-	if c.output.length == 0 {
+	length := c.output.length
+	if length == 0 || c.tryWriteRing() {
 		c.isBlocked = false
 		return
 	}
-	switch c.output.sendBytes(&c.loop.pool, c.descriptor) {
+	errno := c.output.sendBytes(&c.loop.pool, c.descriptor)
+	c.recordSocketWrite(length - c.output.length)
+	switch errno {
 	case 0, unix.EAGAIN, unix.EINTR, unix.ENOBUFS, unix.ENOMEM:
 		c.isBlocked = c.output.length > 0
 	default:
@@ -258,13 +266,14 @@ func (c *Connection) handleEvents(events uint32) {
 	}
 	if events&^unix.EPOLLOUT != 0 {
 		c.ReadInput()
+		c.openRing()
 	}
 }
 
 // ReadInput reads at most once, even if the connection is paused, and passes all unconsumed input to
 // the handler. It does nothing if the connection IsBacklogged. It must not be called by a Handler.
 func (c *Connection) ReadInput() {
-	if c.isClosed {
+	if c.closeRing(); c.isClosed {
 		return
 	}
 	isPeeking := c.isAboveLimit()
@@ -322,6 +331,9 @@ func (c *Connection) receive(buffer []byte, flags uintptr) (int, error) {
 	}
 	switch count, errno := receiveBytes(c.descriptor, buffer, flags); {
 	case count > 0 || errno == unix.EAGAIN || errno == unix.EINTR:
+		if flags&unix.MSG_PEEK == 0 {
+			c.inputOffset += uint64(count)
+		}
 		return count, nil
 	case errno == 0:
 		return 0, io.EOF

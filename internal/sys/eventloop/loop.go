@@ -46,6 +46,7 @@ type Loop struct {
 	waiter          waiter
 	load            loadMeter
 	collector       collectorTuner
+	rings           ringPoller
 	events          [maxEventCount]unix.EpollEvent
 	eventCount      int
 	sources         []source
@@ -102,6 +103,7 @@ func (l *Loop) Close() {
 	l.isClosed = true
 	l.postMutex.Unlock()
 	l.runPosted()
+	l.releasePolledRings()
 	l.waiter.close()
 	for _, descriptor := range []int{l.epollDescriptor, l.timerDescriptor, l.wakeDescriptor} {
 		CloseDescriptor(descriptor)
@@ -153,6 +155,8 @@ func (l *Loop) Wait(deadline time.Duration) (now time.Duration) {
 	case deadline <= l.now:
 		l.waiter.yieldProcessor()
 		l.pollEvents()
+	case l.rings.isActive():
+		l.pollRings(deadline)
 	default:
 		l.armTimer(deadline)
 		if l.load.isLoaded() {
@@ -197,11 +201,13 @@ func (l *Loop) armTimer(deadline time.Duration) {
 // A loaded loop then also serves what has arrived meanwhile, so that it makes fewer and larger writes.
 func (l *Loop) Dispatch() {
 	hasEvents := l.eventCount > 0
+	l.dispatchRings()
 	if l.dispatchEvents(); hasEvents && l.load.isLoaded() && boottime.Now()-l.now < maxBatchTime {
 		l.pollEvents()
 		l.collector.tune(l.now)
 		l.dispatchEvents()
 	}
+	l.updatePolledRings()
 }
 
 func (l *Loop) dispatchEvents() {

@@ -29,6 +29,7 @@ type DirectConn struct {
 	socket        int
 	input, output direction
 	shared        sharedInput
+	rings         directRings
 	closeOnce     sync.Once
 }
 
@@ -41,6 +42,8 @@ type direction struct {
 	buffer    []byte
 	length    int
 	errno     syscall.Errno
+	// offset is the number of bytes transferred.
+	offset uint64
 	// isWoken says that the callback runs after a wait.
 	isWoken bool
 }
@@ -50,6 +53,7 @@ func NewDirectConn(connection *net.UnixConn) (*DirectConn, error) {
 	defer connection.Close()
 	c := &DirectConn{socket: -1}
 	c.shared = sharedInput{wait: c.input.pollOnce, modify: c.modifyInputEvents, read: c.receiveWithTimeout}
+	c.rings.open, c.rings.spin = c.openRing, c.spinOnRing
 	raw, err := connection.SyscallConn()
 	if err == nil {
 		controlError := raw.Control(func(original uintptr) {
@@ -102,14 +106,21 @@ func (d *direction) transferBytes(trap uintptr, socket int) bool {
 	//nolint:gosec // The kernel accesses only d.buffer.
 	length, _, errno := unix.RawSyscall6(trap, uintptr(socket), uintptr(unsafe.Pointer(unsafe.SliceData(d.buffer))),
 		uintptr(len(d.buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
-	d.length, d.errno = int(length), errno
+	return d.storeResult(int(length), errno)
+}
+
+// storeResult returns false if the socket was not ready.
+func (d *direction) storeResult(length int, errno syscall.Errno) bool {
+	if d.length, d.errno = length, errno; errno == 0 {
+		d.offset += uint64(length)
+	}
 	return errno != unix.EAGAIN && errno != unix.EINTR
 }
 
 // receiveBytes makes two system calls for a message: one that finds nothing, and the read after the wait.
 func (c *DirectConn) receiveBytes(epoll uintptr) bool {
 	for d := &c.input; d.isWoken || isReady(epoll); d.isWoken = false {
-		if d.transferBytes(unix.SYS_RECVFROM, c.socket) {
+		if c.receiveInput() {
 			return true
 		}
 	}
@@ -118,7 +129,11 @@ func (c *DirectConn) receiveBytes(epoll uintptr) bool {
 }
 
 func (c *DirectConn) sendBytes(uintptr) bool {
-	c.output.transferBytes(unix.SYS_SENDTO, c.socket)
+	if d := &c.output; c.rings.tryWrite(d.buffer, d.offset) {
+		d.storeResult(len(d.buffer), 0)
+	} else {
+		d.transferBytes(unix.SYS_SENDTO, c.socket)
+	}
 	return true
 }
 
@@ -214,6 +229,7 @@ func (c *DirectConn) Close() (err error) {
 	c.closeOnce.Do(func() {
 		err = errors.Join(c.input.epollFile.Close(), c.output.epollFile.Close(),
 			os.NewSyscallError("close", unix.Close(c.socket)))
+		c.rings.replacePair(nil)
 	})
 	return err
 }

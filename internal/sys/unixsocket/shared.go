@@ -64,5 +64,5 @@ func (c *DirectConn) receiveWithTimeout(uintptr) {
 		descriptors := [...]unix.PollFd{{Fd: int32(c.socket), Events: unix.POLLIN}}
 		_, _ = unix.Ppoll(descriptors[:], &c.shared.timeout, nil) // The transfer reports any error of the socket.
 	}
-	c.shared.hasResult = c.input.transferBytes(unix.SYS_RECVFROM, c.socket)
+	c.shared.hasResult = c.receiveInput()
 }
