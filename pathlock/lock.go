@@ -33,7 +33,8 @@ type Lock struct {
 
 	mutex sync.Mutex
 	// flushers write the holder's changes to a network file system before the release.
-	flushers []func() error
+	flushers     []func() error
+	hasPublisher bool
 }
 
 // Acquire waits until it holds every name of file. After an error it keeps none.
@@ -50,20 +51,31 @@ func Acquire(
 		return nil, err
 	}
 	resolution := lock.resolution
-	if resolution.exists {
-		lock.pin = pinInode(resolution.Path, resolution.deepest)
-	} else if resolution.directory != "/" && resolution.directory == path.Dir(resolution.Path) {
-		lock.pin = pinInode(resolution.directory, resolution.deepest)
-	}
+	lock.pin = resolution.pinPath()
 	if resolution.volume.isCached {
 		lock.flushers = append(lock.flushers, func() error { return flushFile(resolution.Path) })
 	}
-	if resolution.volume.isNFS3 && lock.isWriter {
-		state := readDirectoryState(resolution.directory)
-		lock.flushers = append(lock.flushers, func() error { return resolution.publishEntry(state) })
-	}
+	lock.addPublisher()
 	lock.startWatch(ctx, file.Path)
 	return lock, nil
+}
+
+// pinPath pins the file, or else its directory.
+func (r *Resolution) pinPath() *inodePin {
+	if r.exists {
+		return pinInode(r.Path, r.deepest)
+	} else if r.directory != "/" && r.directory == path.Dir(r.Path) {
+		return pinInode(r.directory, r.deepest)
+	}
+	return nil
+}
+
+// addPublisher makes a writer on NFS 3 publish its directory entry before the release.
+func (l *Lock) addPublisher() {
+	if resolution := l.resolution; resolution.volume.isNFS3 && l.isWriter && !l.hasPublisher {
+		state := readDirectoryState(resolution.directory)
+		l.flushers, l.hasPublisher = append(l.flushers, func() error { return resolution.publishEntry(state) }), true
+	}
 }
 
 // acquireNames resolves file again after the grants, since the previous holder
@@ -250,6 +262,8 @@ func (l *Lock) Sequence() uint64 {
 
 // Sequences returns the sequence number of each name's grant, as listings show them.
 func (l *Lock) Sequences() map[Name]uint64 {
+	l.mutex.Lock() // The checks of other locks call this during a conversion.
+	defer l.mutex.Unlock()
 	sequences := map[Name]uint64{}
 	for index, lock := range l.locks {
 		sequences[l.resolution.Names[index]] = lock.Sequence()
@@ -303,7 +317,17 @@ func (l *Lock) modifyValues(modify func(*loftlock.Lock) error) error {
 // Its error includes that of [Lock.CheckPath], unless a writer's path is itself a link whose new target has no other holder.
 // Unlike CheckPath, it also looks inside Loftlock mounts, for at most 500 ms.
 func (l *Lock) Unlock(ctx context.Context) error {
-	var flushErr error
+	flushErr := l.flushChanges(ctx)
+	pathErr := l.checkPath(ctx, true)
+	heldLocks.Delete(weak.Make(l))
+	l.watch.mutex.Lock()
+	l.pin.release()
+	l.pin = nil
+	l.watch.mutex.Unlock()
+	return errors.Join(flushErr, pathErr, releaseLocks(ctx, l.client, slices.Concat(l.locks, l.guards.release(), l.intentions.release())))
+}
+
+func (l *Lock) flushChanges(ctx context.Context) (flushErr error) {
 	l.mutex.Lock()
 	flushers := l.flushers
 	l.mutex.Unlock()
@@ -316,11 +340,5 @@ func (l *Lock) Unlock(ctx context.Context) error {
 			flushErr = errors.Join(flushErr, flush())
 		}
 	}
-	pathErr := l.checkPath(ctx, true)
-	heldLocks.Delete(weak.Make(l))
-	l.watch.mutex.Lock()
-	l.pin.release()
-	l.pin = nil
-	l.watch.mutex.Unlock()
-	return errors.Join(flushErr, pathErr, releaseLocks(ctx, l.client, slices.Concat(l.locks, l.guards.release(), l.intentions.release())))
+	return flushErr
 }

@@ -14,9 +14,9 @@ import (
 	"weak"
 
 	"github.com/moby/sys/mountinfo"
-	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/client/principal"
 	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 )
 
@@ -59,7 +59,7 @@ var heldLocks sync.Map
 func (l *Lock) startWatch(ctx context.Context, typedPath string) {
 	w, r := &l.watch, l.resolution
 	if !path.IsAbs(typedPath) {
-		workingDirectory, _ := unix.Getwd() // The resolution has just used it.
+		workingDirectory, _, _ := principal.GetWorkingDirectory() // The resolution has just used it.
 		typedPath = workingDirectory + "/" + typedPath
 	}
 	if strings.HasPrefix(typedPath, "/proc/") || strings.HasPrefix(typedPath, "/dev/fd/") { // Such a link ends with its descriptor.
@@ -224,7 +224,7 @@ func (l *Lock) listOtherHolders(ctx context.Context, name Name) ([]loftlock.Lock
 	dump, err := l.client.GetLocks(ctx, name.Resource(last.Kind()))
 	holders := slices.DeleteFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
 		return !holder.Mode.ConflictsWith(last.Mode()) || l.isOwnGrant(name, holder.Sequence) ||
-			l.resolution.IsOnMount() && holder.Node == l.client.Node() && int(holder.PID) == os.Getpid() // its own flock(2)
+			l.resolution.IsOnMount() && holder.Node == l.client.Node() && int(holder.PID) == principal.GetPID() // its own flock(2)
 	})
 	if len(holders) == 0 || !l.resolution.exists {
 		return holders, err

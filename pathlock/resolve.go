@@ -13,7 +13,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path"
 	"slices"
 	"strings"
@@ -23,6 +22,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/client/principal"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
@@ -327,9 +327,9 @@ type symlink struct {
 // symbolic link followed, even a dangling one, and the inodes of those that exist.
 func walkPath(filePath string, bypassedMounts []*mountinfo.Info) (pathWalk, error) {
 	if !path.IsAbs(filePath) {
-		workingDirectory, err := unix.Getwd()
+		workingDirectory, link, err := principal.GetWorkingDirectory()
 		if err == nil {
-			err = checkSamePath(".", workingDirectory)
+			err = checkSamePath(link, workingDirectory)
 		}
 		if err != nil {
 			return pathWalk{}, fmt.Errorf("working directory: %w", err)
@@ -372,7 +372,7 @@ func continueWalk(walk pathWalk, filePath string, bypassedMounts []*mountinfo.In
 		if symlinkCount++; symlinkCount > maxSymlinkCount {
 			return pathWalk{}, unix.ELOOP
 		}
-		target, err := os.Readlink(prefix)
+		target, err := principal.ReadLink(prefix)
 		if isMissing(err) || errors.Is(err, unix.EINVAL) {
 			target = component // The link was removed or replaced, so look it up again.
 		} else if err != nil {

@@ -7,7 +7,6 @@ import (
 	"math"
 	"os"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/command/lockrun"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 func init() { commandConstructors = append(commandConstructors, newRunCommand) }
@@ -165,7 +165,7 @@ func (f *runFlags) parseOptions(command *cobra.Command, arguments []string) (err
 	if err := checkScope(options); err != nil {
 		return err
 	}
-	if options.Labels, err = parseLabels(f.labels); err != nil {
+	if options.Labels, err = wire.ParseLabels("--label", f.labels); err != nil {
 		return err
 	}
 	if code := options.ConflictExitCode; code < 0 || code > math.MaxUint8 {
@@ -190,18 +190,6 @@ func checkScope(options *lockrun.Options) error {
 		return fmt.Errorf("--tree and --enforce need the mode PR or EX, and it is %v", options.Mode)
 	}
 	return nil
-}
-
-func parseLabels(assignments []string) (loftlock.Labels, error) {
-	values := map[string]string{}
-	for _, assignment := range assignments {
-		key, value, hasValue := strings.Cut(assignment, "=")
-		if _, isRepeated := values[key]; isRepeated || !hasValue {
-			return "", fmt.Errorf("--label is %.80q: expected KEY=VALUE, with each KEY once", assignment)
-		}
-		values[key] = value
-	}
-	return loftlock.NewLabels(values)
 }
 
 // parseSeconds accepts a number of seconds or a duration with a unit.

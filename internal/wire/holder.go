@@ -29,6 +29,19 @@ func NewLabels(values map[string]string) (Labels, error) {
 	return labels, labels.Check()
 }
 
+// ParseLabels is NewLabels for KEY=VALUE assignments. An error calls each of them parameterName.
+func ParseLabels(parameterName string, assignments []string) (Labels, error) {
+	values := map[string]string{}
+	for _, assignment := range assignments {
+		key, value, hasValue := strings.Cut(assignment, "=")
+		if _, isRepeated := values[key]; isRepeated || !hasValue {
+			return "", fmt.Errorf("%s is %.80q: expected KEY=VALUE, with each KEY once", parameterName, assignment)
+		}
+		values[key] = value
+	}
+	return NewLabels(values)
+}
+
 func checkLabel(key, value string) error {
 	isInvalid := func(r rune) bool {
 		return r > unicode.MaxASCII || !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune("_./-", r)

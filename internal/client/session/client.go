@@ -53,6 +53,10 @@ type Client struct {
 	leaseChanged chan struct{} // nil until Lease is called
 	watchers     map[*membershipWatcher]struct{}
 	watchCursor  watchCursor
+	// sharedLeaseDeadline is nil, or a copy of leaseDeadline.
+	sharedLeaseDeadline *atomic.Int64
+	// background counts the goroutines that may connect to a daemon after Close.
+	background sync.WaitGroup
 	// callerReadBackoff is the number of calls until a caller reads the socket again.
 	callerReadBackoff int
 	// unsupportedFlags holds the optional request flags that the daemon does not know.
@@ -146,7 +150,7 @@ func (c *Client) Close() error {
 	c.closeConnection(connection)
 	if retained != nil {
 		_ = retained.CloseWrite() // It fails only if the daemon has closed the socket.
-		go c.confirmClose(retained, leaseDeadline)
+		c.background.Go(func() { c.confirmClose(retained, leaseDeadline) })
 	}
 	return nil
 }

@@ -22,6 +22,9 @@ func (c *Client) setLeaseDeadline(deadline int64) {
 		c.session.lastLeaseDeadline = time.Duration(deadline)
 	}
 	c.leaseDeadline.Store(deadline)
+	if c.sharedLeaseDeadline != nil {
+		c.sharedLeaseDeadline.Store(deadline)
+	}
 	if c.leaseChanged != nil {
 		close(c.leaseChanged)
 		c.leaseChanged = nil

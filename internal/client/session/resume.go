@@ -78,6 +78,7 @@ func (r *eventReader) resumeSession() error {
 	// After Close the replayer goes on in the background, because the daemon waits for it while this process runs.
 	outcome := make(chan error)
 	go func() {
+		defer c.background.Done()
 		err := next.reconnectAndReplay()
 		select {
 		case outcome <- err:
@@ -165,6 +166,7 @@ func (c *Client) pauseSession() *pausedState {
 	clear(c.releases)
 	clear(c.downgrades)
 	c.paused = paused
+	c.background.Add(1) // for the goroutine of resumeSession
 	return paused
 }
 
