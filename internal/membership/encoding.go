@@ -22,6 +22,9 @@ var compressors = sync.Pool{New: func() any {
 	return writer
 }}
 
+// decompressors holds readers, each of which takes 40 kB.
+var decompressors = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+
 // sharedDelta is the state or the changes of an update that many members receive.
 // It is encoded once, by the first writer that needs it.
 type sharedDelta struct {
@@ -98,7 +101,13 @@ func decodeEnvelope(data []byte) (message *Message, compressed []byte, err error
 }
 
 func (u *update) addDelta(compressed []byte) error {
-	text, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed)), maxDeltaLength))
+	reader, _ := decompressors.Get().(interface {
+		io.Reader
+		flate.Resetter
+	})
+	defer decompressors.Put(reader)
+	requireSuccess(reader.Reset(bytes.NewReader(compressed), nil))
+	text, err := io.ReadAll(io.LimitReader(reader, maxDeltaLength))
 	if err != nil {
 		return err
 	}

@@ -25,12 +25,13 @@ type member struct {
 	// pauseDuration is the sum of the short pauses of the daemon.
 	pauseDuration time.Duration
 	starvation    starvationMeter
-	// state is the latest committed state that a coordinator has sent, or nil.
-	state *replicated.State
+	// state is the latest committed state that a coordinator has sent, or nil. It is that of mirror.
+	state  *replicated.State
+	mirror replicated.Mirror
 	// id is zero until the node has joined.
 	id         view.MemberID
 	joinedTime time.Duration
-	// view was derived from viewState.
+	// view was derived from viewState, of which only the header stays valid.
 	view          *view.View
 	viewState     *replicated.State
 	leaseDeadline time.Duration
@@ -275,7 +276,7 @@ func (m *member) noteContact(from replicated.Peer, term uint64) {
 func (m *member) handleUpdate(u *update, isAddressed bool) {
 	next := m.state
 	if u.State != nil && (next == nil || u.State.Version > next.Version) {
-		next = u.State
+		next = m.mirror.SetState(u.State)
 	}
 	changes := u.Changes
 	for next != nil && len(changes) > 0 && changes[0].Version <= next.Version {
@@ -284,7 +285,7 @@ func (m *member) handleUpdate(u *update, isAddressed bool) {
 	if len(changes) > 0 && (next == nil || changes[0].Version > next.Version+1) {
 		m.sendNow() // The renewal tells the coordinator which changes are missing.
 	} else if len(changes) > 0 {
-		if applied, err := next.ApplyChange(changes...); err != nil {
+		if applied, err := m.mirror.ApplyChange(changes...); err != nil {
 			m.logger.Error("dropped a malformed change", "error", err)
 		} else {
 			next = applied
@@ -394,10 +395,10 @@ func (m *member) publishState(id view.MemberID) {
 	previous, previousState := m.view, m.viewState
 	switch m.viewState = m.state; {
 	case previous == nil:
-		m.view = m.state.NewView()
+		m.view = m.mirror.AdvanceView(new(view.View))
 		m.output.View = m.view
 	case m.state.Epoch != previousState.Epoch || m.state.WorkerVersion != previousState.WorkerVersion:
-		m.view = m.state.AdvanceView(previous, previousState)
+		m.view = m.mirror.AdvanceView(previous)
 		if m.view.Epoch != previous.Epoch || m.state.WorkerVersion != previousState.WorkerVersion {
 			m.output.View = m.view
 		}
@@ -424,6 +425,7 @@ func (m *member) resetGeneration() {
 	if m.id != 0 && !m.hasEnded {
 		m.endIncarnation("an operator has recovered the cluster without it")
 	}
-	m.state, m.target, m.targetTerm, m.hasContact = nil, replicated.Peer{}, 0, false
+	m.state, m.mirror = nil, replicated.Mirror{}
+	m.target, m.targetTerm, m.hasContact = replicated.Peer{}, 0, false
 	m.sendNow()
 }

@@ -33,7 +33,8 @@ func (c *invariantChecker) checkWorkers(previous, applied *replicated.State) {
 	if isChanged := !haveSameView(previous.Workers, applied.Workers); isChanged != (applied.WorkerVersion == previous.WorkerVersion+1) {
 		c.failf("the worker table went from version %d to %d; it has changed: %t", previous.WorkerVersion, applied.WorkerVersion, isChanged)
 	}
-	table, previousTable := applied.AdvanceView(&view.View{}, applied).Workers, previous.AdvanceView(&view.View{}, previous).Workers
+	table := view.WorkerTable{}.Apply(view.WorkerDelta{Version: applied.WorkerVersion, ExitCount: applied.WorkerExitCount})
+	previousTable := view.WorkerTable{}.Apply(view.WorkerDelta{Version: previous.WorkerVersion, ExitCount: previous.WorkerExitCount})
 	hasExit := replicated.FindFirst(previous.Workers, func(worker *replicated.Record) bool {
 		current := applied.FindMember(worker.ID)
 		return current == nil || worker.HasPredecessor() && !current.HasPredecessor()

@@ -1,7 +1,6 @@
 package replicated
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
@@ -56,9 +55,8 @@ func (s *State) FindLastDeparture(node uint32) (last Departure) {
 	return last
 }
 
-// applyDepartures returns what c makes of departures, which are those with the given role.
+// applyDepartures returns what c makes of departures, which are those with the given role. It appends to that slice.
 func applyDepartures(departures []Departure, c *Change, role view.Role) []Departure {
-	departures = slices.Clip(departures)
 	for _, departed := range c.Departures {
 		if departed.Role == role {
 			departures = append(departures, departed)

@@ -3,9 +3,7 @@ package replicated
 
 import (
 	"cmp"
-	"fmt"
 	"iter"
-	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -210,7 +208,7 @@ func (h *Header) IsQuorumStopped() bool {
 // IsConfiguredVoter reports whether node is one of those that a new cluster makes its voters.
 func (h *Header) IsConfiguredVoter(node uint32) bool { return node <= uint32(h.VoterCount) }
 
-// State is what Raft replicates. A state and its slices are immutable.
+// State is what Raft replicates. A state and its slices are immutable, except for that of a Mirror.
 type State struct {
 	Header
 	// Members has the servers, and Workers the workers. Both are sorted by ID, and have no ID or node in common.
@@ -286,57 +284,6 @@ func (s *State) GetRecords(role view.Role) *[]Record {
 	return &s.Members
 }
 
-// ApplyChange returns the state that follows s after changes. It shares the slices that they leave unchanged,
-// and copies each other one once.
-func (s *State) ApplyChange(changes ...*Change) (*State, error) {
-	next := *s
-	for _, c := range changes {
-		if c.Version != next.Version+1 || c.Epoch < next.Epoch {
-			return nil, fmt.Errorf("change to version %d, epoch %d does not follow version %d, epoch %d",
-				c.Version, c.Epoch, next.Version, next.Epoch)
-		}
-		next.Header = c.Header
-		next.Departures = applyDepartures(next.Departures, c, view.RoleServer)
-		next.WorkerDepartures = applyDepartures(next.WorkerDepartures, c, view.RoleWorker)
-		if err := next.applyMoves(c); err != nil {
-			return nil, err
-		}
-	}
-	next.Members, next.Workers = applyRecords(s.Members, changes, view.RoleServer), applyRecords(s.Workers, changes, view.RoleWorker)
-	return &next, nil
-}
-
-// applyRecords returns what changes make of records, which are the members with the given role.
-func applyRecords(records []Record, changes []*Change, role view.Role) []Record {
-	results := map[view.MemberID]*Record{} // nil for a member that has left
-	for _, c := range changes {
-		for index := range c.Departures {
-			if c.Departures[index].Role == role {
-				results[c.Departures[index].ID] = nil
-			}
-		}
-		for index := range c.Members {
-			if member := &c.Members[index]; member.Role == role {
-				results[member.Predecessor.ID], results[member.ID] = nil, member
-			}
-		}
-	}
-	if len(results) == 0 {
-		return records
-	}
-	next := make([]Record, 0, len(records)+len(results))
-	for _, id := range slices.Sorted(maps.Keys(results)) {
-		index, found := SearchMember(records, id)
-		if next, records = append(next, records[:index]...), records[index:]; found {
-			records = records[1:]
-		}
-		if results[id] != nil {
-			next = append(next, *results[id])
-		}
-	}
-	return append(next, records...)
-}
-
 // IsSuspended reports whether the cluster has reached step 2.
 func (s *State) IsSuspended() bool {
 	isDraining := func(member *Record) bool { return member.Stage == StageAlive && member.Draining }
@@ -354,42 +301,6 @@ func ListViewMembers(records []Record) []view.Member {
 	}
 	slices.SortFunc(members, func(a, b view.Member) int { return cmp.Compare(a.ID, b.ID) })
 	return members
-}
-
-// NewView returns the view that s describes.
-func (s *State) NewView() *view.View { return s.AdvanceView(new(view.View), new(State)) }
-
-// AdvanceView returns the view that s describes, given previous, which is that of previousState. It shares what has not
-// changed. If s has no server, the result has the last servers and their epoch, since a view needs an owner for each shard.
-func (s *State) AdvanceView(previous *view.View, previousState *State) *view.View {
-	next := previous.WithWorkers(previous.Workers.Apply(s.diffWorkers(previousState)))
-	if s.Epoch != previous.Epoch && len(s.Members) > 0 {
-		next.Epoch, next.GroupDigits, next.Members, next.Shards = s.Epoch, s.GroupDigits, ListViewMembers(s.Members), s.Shards
-		next.Backups, next.LostCapBytes = s.Backups, s.LostCapBytes
-	}
-	return next
-}
-
-// diffWorkers returns the delta from the worker table of previous to that of s.
-func (s *State) diffWorkers(previous *State) view.WorkerDelta {
-	delta := view.WorkerDelta{Version: s.WorkerVersion, ExitCount: s.WorkerExitCount}
-	for before, after := previous.Workers, s.Workers; len(before)+len(after) > 0; {
-		switch {
-		case len(before) > 0 && len(after) > 0 && before[0].HasSameView(&after[0]):
-			before, after = before[1:], after[1:]
-		case len(after) == 0 || len(before) > 0 && before[0].ID <= after[0].ID:
-			if before[0].HasPredecessor() { // Updated has it again if it stays.
-				delta.Removed = append(delta.Removed, before[0].Predecessor.ID)
-			}
-			if len(after) == 0 || before[0].ID != after[0].ID {
-				delta.Removed = append(delta.Removed, before[0].ID)
-			}
-			before = before[1:]
-		default:
-			delta.Updated, after = append(delta.Updated, ListViewMembers(after[:1])...), after[1:]
-		}
-	}
-	return delta
 }
 
 // RemoveSecrets returns a copy of records without the fence configurations.
