@@ -159,23 +159,26 @@ func (l *Loop) Wait(deadline time.Duration) (now time.Duration) {
 		l.pollRings(deadline)
 	default:
 		l.armTimer(deadline)
-		if l.load.isLoaded() {
+		if l.load.shouldPoll() {
 			l.waiter.pollUntil(startTime + maxPollTime)
 		}
 		if l.eventCount == 0 {
 			l.waiter.waitForEvents()
 		}
 	}
-	workTime := startTime - l.now
+	previousTime := l.now
 	l.now = boottime.Now()
-	l.load.recordIteration(workTime, l.now-startTime)
+	l.load.recordIteration(startTime-previousTime, l.now-startTime)
+	l.waiter.rate.recordIteration(l.now - previousTime)
 	l.collector.tune(l.now)
 	return l.now
 }
 
 // pollEvents fills l.events without blocking.
-func (l *Loop) pollEvents() {
-	count, errno := pollEpoll(l.epollDescriptor, l.events[:])
+func (l *Loop) pollEvents() { l.readEvents(0) }
+
+func (l *Loop) readEvents(timeoutMilliseconds int) {
+	count, errno := waitEpoll(l.epollDescriptor, l.events[:], timeoutMilliseconds)
 	if errno != 0 && errno != unix.EINTR {
 		panic(fmt.Sprintf("epoll_wait on descriptor %d: %v", l.epollDescriptor, errno))
 	}

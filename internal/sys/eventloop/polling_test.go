@@ -28,3 +28,26 @@ func TestLoopIsLoadedOnlyWhileItMostlyWorks(t *testing.T) {
 		}
 	}
 }
+
+func TestLoopPollsOnlyAfterManyShortWaits(t *testing.T) {
+	var meter loadMeter
+	for _, phase := range []struct {
+		name           string
+		iterationCount int
+		waitTime       time.Duration
+		shouldPoll     bool
+	}{
+		{"a studio's rate", 1000, 200 * time.Microsecond, false},
+		{"a burst", 50, 0, false},
+		{"a synchronous caller", 1000, 30 * time.Microsecond, true},
+		{"one long wait", 1, time.Second, true},
+		{"end of the load", 4, time.Second, false},
+	} {
+		for range phase.iterationCount {
+			meter.recordIteration(0, phase.waitTime)
+		}
+		if meter.shouldPoll() != phase.shouldPoll {
+			t.Errorf("after %s, shouldPoll is %t", phase.name, meter.shouldPoll())
+		}
+	}
+}

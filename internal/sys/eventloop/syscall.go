@@ -11,11 +11,14 @@ import (
 )
 
 // The system calls of the request path are raw: they do not tell the Go
-// scheduler, which would wake its monitor thread. None of them can block.
+// scheduler, which would wake its monitor thread. Only waitEpoll can block (see blocking.go).
 
-func pollEpoll(descriptor int, events []unix.EpollEvent) (int, unix.Errno) {
+// noTimeout makes waitEpoll block.
+const noTimeout = -1
+
+func waitEpoll(descriptor int, events []unix.EpollEvent, timeoutMilliseconds int) (int, unix.Errno) {
 	return checkResult(unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(descriptor),
-		uintptr(unsafe.Pointer(unsafe.SliceData(events))), uintptr(len(events)), 0, 0, 0))
+		uintptr(unsafe.Pointer(unsafe.SliceData(events))), uintptr(len(events)), uintptr(timeoutMilliseconds), 0, 0))
 }
 
 func receiveBytes(descriptor int, buffer []byte, flags uintptr) (int, unix.Errno) {

@@ -18,15 +18,17 @@ const (
 	yieldInterval = 4 * time.Millisecond
 	// slowYieldTime is more than a woken client or daemon runs before it sleeps again.
 	slowYieldTime = time.Millisecond
+	// maxYieldPause keeps the time slices that a loop loses on a busy core below 0.5% of its time.
+	maxYieldPause = time.Second
 )
 
-// waiter parks the loop's goroutine in the Go runtime's poller, which watches the epoll descriptor.
-//
-// The goroutine must never block in a raw system call. Its thread may be the one that the
-// runtime counts on to wait for timers and sockets, those of lease renewal among them, and only
-// parking returns that thread to the runtime (journal/lease-starvation.md).
+// waiter parks the loop's goroutine in the Go runtime's poller, which watches the epoll descriptor,
+// or blocks its thread on the conditions of blocking.go.
 type waiter struct {
 	loop *Loop
+	rate rateMeter
+	// isDedicated says that the loop was created after DedicateProcess.
+	isDedicated bool
 
 	// The runtime watches an outer epoll instance whose only source is the loop's own. That source
 	// is disabled while the loop is busy, or each packet would wake a thread in the runtime's poller.
@@ -39,8 +41,9 @@ type waiter struct {
 	hasParked bool
 	// scheduleTime is when the goroutine last came from the scheduler.
 	scheduleTime time.Duration
-	// nextYieldTime is when yieldProcessor may next give up the processor.
-	nextYieldTime time.Duration
+	// pollerDeadline is pollerInterval after the last runtime.Gosched, or zero if the goroutine has parked since.
+	pollerDeadline time.Duration
+	yields         yieldBackoff
 }
 
 func (w *waiter) open(loop *Loop) error {
@@ -49,6 +52,7 @@ func (w *waiter) open(loop *Loop) error {
 		return err
 	}
 	w.loop, w.outerDescriptor = loop, descriptor
+	w.rate, w.isDedicated = newRateMeter(), isDedicated.Load()
 	w.pollOnce = func(uintptr) bool {
 		loop.pollEvents()
 		w.hasParked = w.hasParked || loop.eventCount == 0
@@ -83,6 +87,10 @@ func (w *waiter) close() {
 }
 
 func (w *waiter) waitForEvents() {
+	if w.shouldBlock() {
+		w.blockForEvents()
+		return
+	}
 	if w.isBusy && w.pollOnce(0) {
 		return
 	}
@@ -94,32 +102,50 @@ func (w *waiter) waitForEvents() {
 
 // yieldIfBusy enters the scheduler if the loop has not parked for yieldInterval. That starts
 // another thread, which serves the process's other sockets. It only lowers their latency: the
-// runtime's monitor does the same from the next timer on.
+// runtime's monitor does the same from the next timer on. A blocking loop does so once in each pollerInterval.
 func (w *waiter) yieldIfBusy() {
-	switch {
-	case w.hasParked:
-		w.hasParked = false
-		w.scheduleTime = w.loop.now
-	case w.loop.now-w.scheduleTime >= yieldInterval:
-		w.scheduleTime = w.loop.now
+	now := w.loop.now
+	if w.hasParked {
+		w.hasParked, w.scheduleTime, w.pollerDeadline = false, now, 0
+	}
+	switch isDue := now-w.scheduleTime >= yieldInterval; {
+	case w.shouldBlock() && now < w.pollerDeadline:
+		if isDue {
+			w.scheduleTime = now
+			restartTimeSlice()
+		}
+	case isDue || w.shouldBlock():
+		w.scheduleTime, w.pollerDeadline = now, now+pollerInterval
 		w.setBusy(true)
 		runtime.Gosched()
 	}
 }
 
-func (w *waiter) mayYield() bool { return w.loop.now >= w.nextYieldTime }
+func (w *waiter) mayYield() bool { return w.loop.now >= w.yields.resumeTime }
 
 // yieldProcessor lets other threads run between two slices of background work.
 // The kernel often queues a process that the loop wakes on the loop's own core,
-// where it would wait for a whole time slice. Beside busy processes a yield
-// costs the loop such a slice, so a slow one suspends yielding for ten times as long.
+// where it would wait for a whole time slice.
 func (w *waiter) yieldProcessor() {
 	if !w.mayYield() {
 		return
 	}
 	start := boottime.Now()
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // cannot fail
-	if elapsed := boottime.Now() - start; elapsed > slowYieldTime {
-		w.nextYieldTime = start + elapsed + 10*min(elapsed, yieldInterval)
+	w.yields.recordYield(start, boottime.Now())
+}
+
+// yieldBackoff suspends yielding and polling on a busy core, where each yield costs the loop another process's time slice.
+type yieldBackoff struct{ resumeTime, pause time.Duration }
+
+// recordYield pauses for ten times the length of a slow yield, or for twice the last pause if that has only just ended.
+func (b *yieldBackoff) recordYield(start, end time.Duration) {
+	if end-start <= slowYieldTime {
+		return
 	}
+	if start-b.resumeTime > b.pause/4 {
+		b.pause = 0
+	}
+	b.pause = min(max(2*b.pause, 10*min(end-start, yieldInterval)), maxYieldPause)
+	b.resumeTime = end + b.pause
 }

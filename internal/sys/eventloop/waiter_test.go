@@ -46,7 +46,11 @@ func scheduleRenewal(t *testing.T) *atomic.Bool {
 func TestLoadAfterAnIdlePeriodStarvesNoTimerOrSocket(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorCount))
 	for name, runStep := range map[string]func(*Loop){
-		"frequent wake-ups":          func(loop *Loop) { loop.Wait(boottime.Now() + 200*time.Microsecond) },
+		"frequent wake-ups": func(loop *Loop) { loop.Wait(boottime.Now() + 200*time.Microsecond) },
+		"blocking": func(loop *Loop) {
+			forceBlocking(loop)
+			loop.Wait(boottime.Now() + 200*time.Microsecond)
+		},
 		"no wait":                    func(loop *Loop) { loop.Wait(0) },
 		"handler that never returns": func(*Loop) {},
 	} {
@@ -79,5 +83,22 @@ func TestLoopWakesAfterABusyPeriod(t *testing.T) {
 			t.Fatalf("Wait returned at %v: expected at least %v", now, deadline)
 		}
 		loop.Dispatch()
+	}
+}
+
+func TestYieldPauseGrowsOnlyOnABusyCore(t *testing.T) {
+	const sliceTime = 3 * time.Millisecond
+	var backoff yieldBackoff
+	if backoff.recordYield(time.Second, time.Second+slowYieldTime); backoff.resumeTime != 0 {
+		t.Fatalf("resumeTime is %v after a fast yield: expected 0", backoff.resumeTime)
+	}
+	for _, step := range []struct{ delay, expectedPause time.Duration }{
+		{time.Second, 10 * sliceTime}, {0, 20 * sliceTime}, {0, 40 * sliceTime}, {0, 80 * sliceTime}, {0, 160 * sliceTime},
+		{0, 320 * sliceTime}, {0, maxYieldPause}, {maxYieldPause / 4, maxYieldPause}, {maxYieldPause, 10 * sliceTime},
+	} {
+		end := backoff.resumeTime + step.delay + sliceTime
+		if backoff.recordYield(end-sliceTime, end); backoff.resumeTime-end != step.expectedPause {
+			t.Fatalf("the pause is %v after a delay of %v: expected %v", backoff.resumeTime-end, step.delay, step.expectedPause)
+		}
 	}
 }
