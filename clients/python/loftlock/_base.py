@@ -5,7 +5,7 @@ from __future__ import annotations
 import dataclasses
 import functools
 import inspect
-import os
+import sys
 import threading
 import time
 import types
@@ -22,7 +22,7 @@ from ._grant import Grant
 from ._handle import LockRequest
 from ._hold import Hold, get_current_task
 from ._interrupts import mutex
-from ._options import LockArguments, LockOptions
+from ._options import LockArguments, get_options
 from ._path import Resolution, ResourceName
 from ._request import Request
 from ._resource import Kind, Mode, Name, encode_name
@@ -38,6 +38,7 @@ _FunctionT = TypeVar("_FunctionT", bound=Callable[..., Any])
 # A thread that shares a hold looks at this interval for the end of another thread's acquisition.
 _SHARED_POLL_INTERVAL = 0.002
 
+_NAME_ENCODING, _NAME_ERRORS = sys.getfilesystemencoding(), sys.getfilesystemencodeerrors()
 _GENERATOR_FLAGS = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
 
 _singletons: weakref.WeakValueDictionary[object, BaseLock] = weakref.WeakValueDictionary()
@@ -46,7 +47,7 @@ _singletons: weakref.WeakValueDictionary[object, BaseLock] = weakref.WeakValueDi
 class _LockType(type):
     def __call__(cls: type[_InstanceT], *arguments: Any, **keywords: Any) -> _InstanceT:
         lock = type.__call__(cls, *arguments, **keywords)
-        return lock._find_singleton() if lock.is_singleton else lock  # type: ignore[no-any-return]
+        return lock._find_singleton() if lock._options.is_singleton else lock  # type: ignore[no-any-return]
 
 
 class BaseLock(metaclass=_LockType):
@@ -57,6 +58,8 @@ class BaseLock(metaclass=_LockType):
     """
 
     _is_opaque = True  # whether the lock has exactly one name, which needs no resolution
+    _pending_shared_hold: Hold | None = None
+    _max_outcome_count = 16
 
     def __init__(
         self,
@@ -71,17 +74,16 @@ class BaseLock(metaclass=_LockType):
         `name` has 1 to 4,096 bytes. Text is encoded like a file name.
         """
         self._encoded_name = encode_name(name)
-        self._name = os.fsdecode(self._encoded_name)
-        self._options = LockOptions(timeout, mode, thread_local, **options)
-        if self._options.tree or self._options.enforce:
+        self._name = self._encoded_name.decode(_NAME_ENCODING, _NAME_ERRORS)
+        self._options = parsed = get_options(timeout, mode, thread_local, options)
+        if parsed.tree or parsed.enforce:
             check_scope(self._list_files())
         self.timeout = timeout
-        self.blocking = self._options.blocking
-        self.poll_interval = self._options.poll_interval
+        self.blocking = parsed.blocking
+        self.poll_interval = parsed.poll_interval
         self._holds: dict[object, Hold] = {}  # by owner
-        self._pending_shared_hold: Hold | None = None
         # Whether each owner's last acquisition succeeded.
-        self._outcomes: weakref.WeakKeyDictionary[object, bool] = weakref.WeakKeyDictionary()
+        self._outcomes: dict[weakref.ref[object], bool] = {}
 
     def __repr__(self) -> str:
         return f"{type(self).__name__}({self._name!r})"
@@ -232,10 +234,11 @@ class BaseLock(metaclass=_LockType):
             else:
                 yield from hold.acquire(connection, self._resolve_name)
             yield from self._complete_acquisition(hold)
+            self._record_outcome(owner or hold.thread, True)
             self._register_hold(hold, async_owner or task)
         except BaseException:
             hold.abandon()
-            self._outcomes[owner or hold.thread] = False
+            self._record_outcome(owner or hold.thread, False)
             raise
         finally:
             if self._pending_shared_hold is hold:
@@ -265,8 +268,15 @@ class BaseLock(metaclass=_LockType):
             raise Timeout(self._name)
         return False
 
+    def _record_outcome(self, owner: object, has_succeeded: bool) -> None:
+        self._outcomes[weakref.ref(owner)] = has_succeeded
+        if len(self._outcomes) > self._max_outcome_count:
+            for reference in list(self._outcomes):
+                if reference() is None:
+                    self._outcomes.pop(reference, None)
+            self._max_outcome_count = 2 * len(self._outcomes) + BaseLock._max_outcome_count
+
     def _register_hold(self, hold: Hold, task: object) -> None:
-        self._outcomes[hold.owner or hold.thread] = True
         existing = self._holds.get(hold.owner)
         if existing and existing.entries and existing.has_grant():
             hold.abandon()  # One owner has made two compatible requests at once.
@@ -311,9 +321,9 @@ class BaseLock(metaclass=_LockType):
 
     def _check_unheld_release(self, task: object, force: bool) -> None:
         """Raise NotHeldError if the caller seems to mean another owner's hold."""
-        has_succeeded = self._outcomes.get(threading.current_thread())
+        has_succeeded = self._outcomes.get(weakref.ref(threading.current_thread()))
         if task is not None:
-            has_succeeded = self._outcomes.get(task, has_succeeded)
+            has_succeeded = self._outcomes.get(weakref.ref(task), has_succeeded)
         # Cleanup code releases after a failed acquisition, and with `force` after any.
         if has_succeeded is False or (has_succeeded and force):
             return
@@ -358,7 +368,7 @@ class BaseLock(metaclass=_LockType):
 
 def find_generator_frame() -> FrameType | None:
     """Return the frame of the innermost generator that the caller runs in."""
-    frame = inspect.currentframe()
+    frame: FrameType | None = sys._getframe(1)
     while frame and not frame.f_code.co_flags & _GENERATOR_FLAGS:
         frame = frame.f_back
     return frame

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import operator
 import re
 import struct
@@ -15,13 +16,11 @@ from ._resource import Mode
 # A Granted frame with one lock and no value block, and its ID, handle and sequence number.
 _GRANT_RUN = re.compile(rb"(?:\x14\x00\x00\x00\x02.{5}\x01.{12}\x00)+", re.DOTALL)
 _GRANT_FRAME = struct.Struct("<5xI2xIQx")
-_get_id = operator.itemgetter(0)
+_get_id, _get_handle = operator.itemgetter(0), operator.itemgetter(1)
 
 
 class Batch(Request):
     """Lock requests for one kind with consecutive IDs. It is done once all are answered."""
-
-    __slots__ = ("failures", "frames", "grants", "ids", "unanswered_ids")
 
     def __init__(self, ids: range, frames: list[bytes]) -> None:
         super().__init__()
@@ -32,18 +31,22 @@ class Batch(Request):
         self.grants: dict[int, tuple[int, int, int]] = {}
         self.failures: dict[int, bytes] = {}  # the bodies of the events, by ID
 
-    def consume_grants(self, data: bytearray) -> None:
-        """Apply and remove the leading frames of `data`, if they are grants of this batch."""
+    def consume_grants(self, data: bytearray) -> bool:
+        """Apply and remove the leading grants of this batch in `data`, or return false."""
         end = len(self.unanswered_ids) * _GRANT_FRAME.size  # Another request's grant may follow.
-        if self.is_abandoned or not (match := _GRANT_RUN.match(data, 0, end)):
-            return
+        is_own = int.from_bytes(data[5:9], "little") in self.unanswered_ids
+        if not is_own or self.is_abandoned or not (match := _GRANT_RUN.match(data, 0, end)):
+            return False
         grants = list(_GRANT_FRAME.iter_unpack(match[0]))
-        if self.unanswered_ids.issuperset(ids := list(map(_get_id, grants))):
-            run_atomically(
-                (self.grants.update, zip(ids, grants)),
-                (self.unanswered_ids.difference_update, ids),
-                (data.__delitem__, slice(match.end())),
-            )
+        ids = list(map(_get_id, grants))
+        if not self.unanswered_ids.issuperset(ids):
+            ids = list(itertools.takewhile(self.unanswered_ids.__contains__, ids))
+        run_atomically(
+            (self.grants.update, zip(ids, grants)),
+            (self.unanswered_ids.difference_update, ids),
+            (data.__delitem__, slice(len(ids) * _GRANT_FRAME.size)),
+        )
+        return bool(ids)
 
     def apply_answer(self, request_id: int, body: bytes, output: bytearray) -> None:
         """Apply a Granted or Failed event for one of `unanswered_ids`."""
@@ -64,9 +67,7 @@ class Batch(Request):
     def finish_if_answered(self) -> None:
         """Wake the waiter after the last answer."""
         if not self.unanswered_ids:
-            self.is_done = True
-            for wake_waiter in tuple(self.wakers):
-                wake_waiter()
+            self.finish(b"")
 
     def append_unlocks(
         self,
@@ -77,8 +78,8 @@ class Batch(Request):
     ) -> None:
         """Queue Unlock for the held ones of `ids`, and enter `confirmation` in `releases`."""
         grants = self.grants
-        held_ids = [request_id for request_id in ids if request_id in grants]
-        handles = [grants[request_id][1] for request_id in held_ids]
+        held_ids = list(filter(grants.__contains__, ids))
+        handles = list(map(_get_handle, map(grants.__getitem__, held_ids)))
         frames = _wire.encode_unlocks(handles, _wire.FLAG_ACKNOWLEDGE if confirmation else 0)
         run_atomically(
             (list, map(grants.pop, held_ids)),

@@ -201,7 +201,7 @@ def _connect_default_client(deadline: float) -> Client:
 def find_connection(client: Client | None) -> Connection | None:
     """Return the open connection of `client`, or of the default client, without connecting."""
     if client is None and (client := _default_client):
-        client._connection.refresh_lease()  # This notices a closed descriptor.
+        client._connection.check_descriptor()
     return client._connection if client and not client._connection.close_reason else None
 
 

@@ -2,10 +2,14 @@
 
 from __future__ import annotations
 
+import functools
 import math
 import time
 
 from ._interrupts import reraise_interrupt
+
+# Returns CLOCK_BOOTTIME in nanoseconds.
+read_boot_time = functools.partial(time.clock_gettime_ns, time.CLOCK_BOOTTIME)
 
 
 def compute_deadline(timeout: float | None) -> float:
@@ -17,11 +21,6 @@ def compute_deadline(timeout: float | None) -> float:
     if math.isnan(timeout):
         raise ValueError("timeout is NaN: expected a number of seconds")
     return time.monotonic() + timeout
-
-
-def read_boot_time() -> int:
-    """Return CLOCK_BOOTTIME in nanoseconds."""
-    return time.clock_gettime_ns(time.CLOCK_BOOTTIME)
 
 
 class ClockComparison:

@@ -1,9 +1,10 @@
 """The connection to the daemon: frames, the lease, waiting, threads and fork.
 
-Reading. A caller that waits for an answer becomes the leader if there is none: it takes the
-socket out of the reader thread's epoll set and reads by itself, so an uncontended request wakes
-no other thread. A waiting task makes its event loop the leader. At all other times the reader
-thread reads.
+Reading. A caller that waits for an answer becomes the leader if there is none, and reads by itself,
+so an uncontended request wakes no other thread. A waiting task makes its event loop the leader.
+Input wakes the reader thread only while there is no leader, and an answer or a notification may
+come. Otherwise only leases arrive, which `refresh_lease` reads, or else the reader thread after
+_RECHECK_INTERVAL. The end of the connection always wakes it.
 
 An event is removed from the input only after it has been applied, and applying it again changes
 nothing; see _interrupts.py.
@@ -17,14 +18,17 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import itertools
 import logging
 import os
 import queue
 import select
+import struct
 import sys
 import threading
 import time
 from collections.abc import Callable
+from typing import Any
 
 from . import _wire
 from ._batch import Batch
@@ -33,6 +37,7 @@ from ._errors import ConnectionClosedError, UnavailableError
 from ._interrupts import (
     check_not_nested,
     defer_finalizers,
+    exhaust_iterator,
     is_mutex_owned,
     mutex,
     reraise_interrupt,
@@ -54,8 +59,11 @@ _RECHECK_INTERVAL = 1.0  # bounds the delay of a signal handler, and of noticing
 _SPIN_TIME = 100e-6
 _SPIN_BACKOFF_COUNT = 32
 
+_IDLE_EPOLL_MASK = select.EPOLLRDHUP
+
 _WELCOME_ID = 0
 _CLOSED_REASON = "the client was closed"
+_unpack_key = struct.Struct("<xI").unpack_from
 _logger = logging.getLogger("loftlock")
 
 _connections: set[Connection] = set()
@@ -77,7 +85,7 @@ class Connection:
         # A listener gets each notification's body, and an empty one when its lock is lost.
         self.listeners: dict[int, Callable[[bytes], None]] = {}  # by handle
         self.intentions: dict[object, object] = {}  # those that later locks may share, by plan
-        self.holds: dict[object, object] = {}  # the Hold of each Grant that is not released
+        self.holds: dict[object, object] = {}  # the Hold of each unreleased Grant; see ShortHold
         self.handles: dict[int, GrantedLock] = {}  # An interrupt can leave a released one here.
         self.batches: set[Batch] = set()  # those that may have a lock
         self.pending_batches: list[Batch] = []  # those that may lack an answer
@@ -93,7 +101,7 @@ class Connection:
         self._leader = 0  # a thread identifier
         self._spin_backoff = 0
         self.leading_tasks: set[object] = set()  # the waits whose event loop reads
-        self._deferred: list[bytes] = []  # grants read while suspended, and later notifications
+        self.deferred: list[bytes] = []  # grants read while suspended, and later notifications
         self.callbacks: queue.SimpleQueue[tuple[Callable[[bytes], None], bytes] | None]
         self.callbacks = queue.SimpleQueue()
         deadline = compute_deadline(timeout)
@@ -147,19 +155,30 @@ class Connection:
 
     def refresh_lease(self) -> bool:
         """Return whether the lease is valid, after reading what the reader thread has not seen."""
+        socket = self._socket
         try:
-            self._socket.check_descriptor()
-            if self._has_lease():
+            socket.check_descriptor()
+            if self._has_lease() and (is_mutex_owned() or not socket.create_poller().poll(0)):
                 return True
         except OSError as error:
             reraise_interrupt(error)
         check_not_nested()
         try:
-            self.read_events()
+            with mutex:
+                if not (self._leader and self._has_lease()):  # A leader would miss its answer.
+                    self.read_events()
         except BaseException:
             recover_connections()
             raise
         return self._has_lease()
+
+    def check_descriptor(self) -> None:
+        """End the connection if the program has closed its descriptor."""
+        try:
+            self._socket.check_descriptor()
+        except OSError as error:
+            reraise_interrupt(error)
+            self.refresh_lease()
 
     def read_events(self) -> None:
         """Apply the events that have arrived."""
@@ -199,6 +218,11 @@ class Connection:
             confirmation.is_done = not any(confirmation in table.values() for table in tables)
             return not confirmation.is_done
 
+    def list_holds(self) -> list[tuple[object, object]]:
+        """Return the grants that are not released, with their holds. The caller holds `mutex`."""
+        holds: list[tuple[Any, Any]] = list(self.holds.items())
+        return [(hold.grants[0] if key is hold else key, hold) for key, hold in holds]
+
     def cancel_request(self, request: Request) -> None:
         """Ask the daemon to withdraw `request` if it is unanswered."""
         with mutex:
@@ -207,31 +231,54 @@ class Connection:
                 self.output.extend(_wire.encode_cancel(request.id))
             self.flush_output()
 
-    def wait_for_answer(
-        self, request: Request, deadline: float, after_send: Callable[[], None] | None = None
-    ) -> bool:
+    def wait_for_answer(self, request: Request, deadline: float) -> bool:
         """Send the output and return whether `request` is done before `deadline`.
 
-        `after_send` is called once, if possible while the daemon works on the request.
+        After an exception, the caller calls recover_connections.
         """
-        if request.is_done or sys.is_finalizing():
-            if after_send:
-                after_send()
-            return request.is_done or self._wait_without_reader(request, deadline)
-        thread = threading.get_ident()
-        try:
-            with mutex:
-                self._leader = self._leader or thread
-                self.flush_output()
-            if after_send:
-                after_send()
-            if self._leader == thread:
-                self._read_as_leader(request, min(deadline, time.monotonic() + LEADER_TIMEOUT))
-        finally:
-            if self._leader == thread:
+        if request.is_done:
+            return True
+        with mutex:
+            has_output = bool(self.output)
+            self.send_as_leader()
+        return self.read_answer(request, deadline, has_output)
+
+    def spin_for_answer(self, request: Request) -> bool:
+        """Like `wait_for_answer` without sleeping. It sends nothing if spinning is unpromising."""
+        if self._leader or self.leading_tasks or not self.output:
+            return False
+        if self._spin_backoff > 0:
+            self._spin_backoff -= 1
+            return False
+        return self.wait_for_answer(request, 0)
+
+    def send_as_leader(self) -> None:
+        """Begin `wait_for_answer`. The caller holds `mutex`, and then calls `read_answer`."""
+        if not self._leader:
+            self._leader = threading.get_ident()
+        self.flush_output()
+
+    def read_answer(self, request: Request, deadline: float, has_sent: bool) -> bool:
+        """Complete `wait_for_answer`. `has_sent` says that `send_as_leader` had output."""
+        if self._leader == threading.get_ident():
+            try:
+                poller = self._socket.create_poller()
+                if self._spin_until_readable(poller):
+                    with mutex:
+                        self._receive_events(request if has_sent else None)
+                        if request.is_done:
+                            self._leader = 0
+                            self.flush_output()
+                            return True
+                self._read_as_leader(poller, request, deadline)
+            except BaseException:
                 self._leader = 0
-                with mutex:
-                    self.flush_output()
+                raise
+            with mutex:
+                self._leader = 0
+                self.flush_output()
+        if sys.is_finalizing():
+            return self._wait_without_reader(request, deadline)
         return request.is_done or _wait_for_reader(request, deadline)
 
     def _wait_without_reader(self, request: Request, deadline: float) -> bool:
@@ -239,19 +286,15 @@ class Connection:
         while not request.is_done and time.monotonic() < deadline:
             self.read_events()
             if self.is_connected:
-                self._read_as_leader(request, min(deadline, time.monotonic() + LEADER_TIMEOUT))
+                self._read_as_leader(self._socket.create_poller(), request, deadline)
             else:
                 self.terminate("the daemon has exited during the interpreter's exit")
                 self._report_loss()
                 break
         return request.is_done
 
-    def _read_as_leader(self, request: Request, deadline: float) -> None:
-        poller = select.poll()
-        poller.register(self._socket.descriptor, select.POLLIN)
-        if self._spin_until_readable(poller):
-            with mutex:
-                self._receive_events()
+    def _read_as_leader(self, poller: select.poll, request: Request, deadline: float) -> None:
+        deadline = min(deadline, time.monotonic() + LEADER_TIMEOUT)
         while self.is_connected and not request.is_done:
             remaining = deadline - time.monotonic()
             if remaining <= 0 or not poller.poll(remaining * 1000):
@@ -276,33 +319,49 @@ class Connection:
         """Send what the socket accepts, and update the epoll set. The caller holds `mutex`."""
         if not self.is_connected:
             return
+        socket = self._socket
         try:
-            has_leader = self._leader or self.leading_tasks
-            self._socket.set_epoll_mask(0 if has_leader else select.EPOLLIN)
+            if self._leader or self.leading_tasks:
+                if socket.epoll_mask != _IDLE_EPOLL_MASK:
+                    socket.set_epoll_mask(_IDLE_EPOLL_MASK)
+                if self.output:
+                    socket.send_output()
+                return
             if self.output:
-                self._socket.send_output()
-            if self.output and not has_leader:
-                self._socket.set_epoll_mask(select.EPOLLIN | select.EPOLLOUT)
+                socket.send_output()
+            if self.output:
+                socket.set_epoll_mask(select.EPOLLIN | select.EPOLLOUT)
+            elif (
+                self.requests
+                or self.releases
+                or self.downgrades
+                or self.listeners
+                or self.pending_batches
+            ):
+                socket.set_epoll_mask(select.EPOLLIN)
+            elif socket.epoll_mask != _IDLE_EPOLL_MASK:
+                socket.set_epoll_mask(_IDLE_EPOLL_MASK)
         except OSError as error:
             reraise_interrupt(error)
             self._receive_events()  # It may find a more specific reason.
             self.terminate(str(error))
 
-    def _receive_events(self) -> None:
+    def _receive_events(self, sent_request: Request | None = None) -> None:
+        """`sent_request` has just been sent by this thread, which has checked the descriptor."""
         if self.close_reason:
             return
         try:
             if self.is_connected:
-                self._read_socket()
+                self._read_socket(sent_request)
             else:
                 self._socket.check_descriptor()
         except (OSError, EOFError, _wire.ProtocolError) as error:
             reraise_interrupt(error)
             self.terminate(str(error))
 
-    def _read_socket(self) -> None:
+    def _read_socket(self, sent_request: Request | None) -> None:
         try:
-            self._socket.receive_input()
+            self._socket.receive_input(sent_request is not None)
         except (EOFError, ConnectionResetError) as error:
             reraise_interrupt(error)
             _wire.consume_events(self._socket.input, self._apply_event)
@@ -313,11 +372,27 @@ class Connection:
                 (setattr, self, "is_connected", False), (setattr, self, "_is_paused", True)
             )
         else:
-            if self.pending_batches and not self._deferred and self._has_lease():
-                self.pending_batches[-1].consume_grants(self._socket.input)
-            _wire.consume_events(self._socket.input, self._apply_event)
+            if sent_request and sent_request.consume_answer(self, self._socket.input):
+                return
+            has_runs = self.pending_batches or len(self.releases) > 2
+            consume_run = self._consume_run if has_runs else None
+            _wire.consume_events(self._socket.input, self._apply_event, consume_run)
         if self.pending_batches:
             self._finish_batches()
+
+    def _consume_run(self, data: bytearray) -> bool:
+        """Apply and remove a leading run of releases or of a batch's grants, or return false."""
+        if match := _wire.RELEASED_RUN.match(data):
+            releases = self.releases
+            numbers = [number for _, number in _wire.RELEASED_FRAME.iter_unpack(match[0])]
+            for request in filter(None, set(map(releases.get, numbers))):
+                request.finish(_wire.RELEASED_HEADER[4:])
+            exhaust_iterator(map(releases.pop, numbers, itertools.repeat(None)))
+            del data[: match.end()]
+            return True
+        if not self.pending_batches or self.deferred or not self._has_lease():
+            return False
+        return self.pending_batches[-1].consume_grants(data)
 
     def _finish_batches(self) -> None:
         for batch in self.pending_batches:
@@ -337,20 +412,20 @@ class Connection:
     def _apply_event(self, body: bytes) -> None:
         event_type = body[0]
         if event_type == _wire.EVENT_GRANTED:
-            if self._deferred or not self._has_lease():
-                self._deferred.append(body)
+            if self.deferred or read_boot_time() >= self.lease_deadline:
+                self.deferred.append(body)
             else:
                 self._apply_grant(body)
         elif event_type == _wire.EVENT_RELEASED:
-            _finish_request(self.releases, _read_key(body), body)
+            _finish_request(self.releases, _unpack_key(body)[0], body)
         elif event_type == _wire.EVENT_DOWNGRADED:
             self._apply_downgrade(body)
         elif event_type in (_wire.EVENT_FAILED, _wire.EVENT_ADMIN):
             self._apply_batch_answer(body)
             _finish_request(self.requests, _read_key(body), body)
         elif event_type in (_wire.EVENT_BLOCKING, _wire.EVENT_RECLAIM):
-            if self._deferred:
-                self._deferred.append(body)
+            if self.deferred:
+                self.deferred.append(body)
             else:
                 self._queue_notification(body)
         elif event_type == _wire.EVENT_QUEUED:
@@ -381,13 +456,13 @@ class Connection:
             self.lease_deadline = self._session.lease_deadline
 
     def _apply_deferred_events(self) -> None:
-        while self._deferred and self._has_lease():
-            body = self._deferred[0]
+        while self.deferred and self._has_lease():
+            body = self.deferred[0]
             if body[0] == _wire.EVENT_GRANTED:
                 self._apply_grant(body)
             else:
                 self._queue_notification(body)
-            del self._deferred[0]
+            del self.deferred[0]
 
     def _apply_downgrade(self, body: bytes) -> None:
         handle, applied_mode = _read_key(body), body[-1]
@@ -397,7 +472,7 @@ class Connection:
             _finish_request(self.downgrades, handle, body)
 
     def _apply_grant(self, body: bytes) -> None:
-        request = self.requests.get(_read_key(body))
+        request = self.requests.get(_unpack_key(body)[0])
         if request is not None:
             request.accept_grant(body)
             _finish_request(self.requests, request.id, body)
@@ -447,11 +522,11 @@ class Connection:
 
     def _take_snapshot(self) -> Snapshot:
         # A deferred grant counts as never received, and the unsent output as sent.
-        for body in self._deferred:
+        for body in self.deferred:
             request = self.requests.get(_read_key(body))
             if body[0] == _wire.EVENT_GRANTED and request and request.has_accepted_grant():
                 self._apply_grant(body)
-        self._deferred.clear()
+        self.deferred.clear()
         self._fail_batches()
         self.output.clear()
         self._confirmations = dict(enumerate([*self.releases.values(), *self.downgrades.values()]))
@@ -467,7 +542,7 @@ class Connection:
 
     def _continue_session(self, snapshot: Snapshot, events: bytearray) -> None:
         snapshot.update_connection(self)
-        self._socket.output = self.output
+        self._socket.set_output(self.output)
         self._socket.input[:0] = events
         self.is_connected = True
         for request in snapshot.canceled_requests:
@@ -558,17 +633,14 @@ class Connection:
 
 def _read_key(body: bytes) -> int:
     """Return the request ID or the handle that an event starts with."""
-    key: int = _wire.UINT32.unpack_from(body, 1)[0]
+    key: int = _unpack_key(body)[0]
     return key
 
 
 def _finish_request(table: dict[int, Request], key: int, answer: bytes) -> None:
     request = table.get(key)
     if request is not None:
-        request.answer = answer
-        request.is_done = True
-        for wake_waiter in tuple(request.wakers):
-            wake_waiter()
+        request.finish(answer)
         del table[key]
 
 
@@ -586,7 +658,7 @@ def _wait_for_reader(request: Request, deadline: float) -> bool:
 def list_holds() -> list[tuple[object, object]]:
     """Return the grants of all connections, with their holds."""
     with mutex:
-        return [item for connection in _connections for item in connection.holds.items()]
+        return [item for connection in _connections for item in connection.list_holds()]
 
 
 def recover_connections() -> None:

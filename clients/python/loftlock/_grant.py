@@ -187,7 +187,7 @@ class Grant:
 
     def _check_other_holders(self, watch: PathWatch, names: list[ResourceName]) -> Steps[None]:
         with mutex:
-            grants = cast("list[Grant]", list(self._connection.holds))
+            grants = cast("list[Grant]", [grant for grant, _ in self._connection.list_holds()])
         own_grants = {
             (name.name, handle.sequence)
             for grant in grants

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 from . import _wire
 from ._connection import CANCEL_TIMEOUT, Connection
@@ -126,18 +126,19 @@ class Handle:
             return 0, b""
         return (0, self.value) if self.value else (_wire.FLAG_INVALIDATE, b"")
 
-    def append_unlock(self, confirm: bool) -> Request | None:
+    def append_unlock(self, confirm: bool, request_type: type[Request] = Request) -> Request | None:
         """Queue Unlock once, and return the request for its confirmation if there is one."""
         if self.is_released:
             return None
         connection, number = self.connection, self.number
-        flags, value = self._get_value_change()
-        connection.listeners.pop(number, None)
+        flags, value = self._get_value_change() if self.is_value_modified else (0, b"")
+        if number in connection.listeners:
+            del connection.listeners[number]
         # The confirmation of the release replaces that of a pending down-conversion.
         if number in connection.downgrades:
             connection.releases[number] = connection.downgrades[number]
             del connection.downgrades[number]
-        request = connection.releases.get(number) or (Request() if confirm else None)
+        request = connection.releases.get(number) or (request_type() if confirm else None)
         if request is not None:
             connection.releases[number] = request
             flags |= _wire.FLAG_ACKNOWLEDGE
@@ -166,17 +167,15 @@ def discard_handles(connection: Connection, handles: Iterable[Handle]) -> None:
 class LockRequest(Request):
     """A Lock request for one name, with `modes` in ascending order of kind."""
 
-    __slots__ = ("connection", "handles", "listeners", "modes", "name")
-
     def __init__(
         self,
         connection: Connection,
         name: str,
-        modes: list[Mode],
-        listeners: list[Callable[[bytes], None]],
+        modes: Sequence[Mode],
+        listeners: Sequence[Callable[[bytes], None]] = (),
     ) -> None:
         """`name` is for messages. `listeners` is empty, or has one element for each mode."""
-        super().__init__()
+        self.wakers = []
         self.connection = connection
         self.name = name
         self.modes = modes
@@ -196,7 +195,10 @@ class LockRequest(Request):
         """Create the handles, and release them if the caller has stopped waiting."""
         if not self.handles:
             grants = _wire.decode_grants(body)
-            self.handles = [Handle(self, index, grants[index]) for index in range(len(self.modes))]
+            handles = [Handle(self, 0, grants[0])]
+            while (index := len(handles)) < len(self.modes):
+                handles.append(Handle(self, index, grants[index]))
+            self.handles = handles
         for handle in self.handles:
             if self.is_abandoned:
                 handle.append_unlock(False)
@@ -219,8 +221,6 @@ class LockRequest(Request):
 
 class _Conversion(Request):
     """A Convert request."""
-
-    __slots__ = ("handle", "is_applied", "mode")
 
     def __init__(self, handle: Handle, mode: Mode) -> None:
         super().__init__()

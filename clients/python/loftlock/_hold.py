@@ -55,15 +55,18 @@ _BARRIER_ATTRIBUTE = "system.loftlock.barrier"
 
 def get_current_task() -> asyncio.Task[Any] | None:
     """Return the running asyncio task, without importing asyncio."""
-    module = sys.modules.get("asyncio")
+    if (module := sys.modules.get("asyncio")) is None:
+        return None
     get_loop = getattr(module, "_get_running_loop", None)  # Another thread may be importing it.
-    return module.current_task() if module and get_loop and get_loop() else None
+    return module.current_task() if get_loop and get_loop() else None
 
 
 class Hold:
     """The grants that one thread or task has through one lock object."""
 
-    is_short = False  # whether _shortpath.py has created it
+    # A ShortHold relies on these defaults.
+    is_async = False
+    is_exposed = False  # the program has the grants, so any thread may release them
     sent_request: LockRequest | None = None  # that _shortpath.py has left unfinished
 
     def __init__(self, name: str, options: LockOptions, owner: object, is_async: bool) -> None:
@@ -78,7 +81,6 @@ class Hold:
         self.entries: list[object] = []  # the task, or None, of each nested acquisition
         self.generator_frames: list[object] = []  # one for each `with` block in a generator
         self.grants: list[Grant] = []  # in ascending order of kind
-        self.is_exposed = False  # the program has the grants, so any thread may release them
         self.is_try = False
         self.deadline = math.inf
         self.poll_interval = options.poll_interval

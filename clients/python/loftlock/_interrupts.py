@@ -13,6 +13,7 @@ import contextlib
 import functools
 import gc
 import itertools
+import operator
 import os
 import sys
 import threading
@@ -25,10 +26,18 @@ is_mutex_owned = mutex._is_owned  # type: ignore[attr-defined]
 # Runs an iterator of built-in functions to its end without executing bytecode.
 exhaust_iterator = collections.deque[object](maxlen=0).extend
 
+if sys.version_info >= (3, 11):
 
-def run_atomically(*calls: tuple[object, ...]) -> None:
-    """Make `calls`, each a built-in function and its arguments, with no signal handler between."""
-    exhaust_iterator(map(functools.partial.__call__, itertools.starmap(functools.partial, calls)))
+    def run_atomically(*calls: tuple[object, ...]) -> None:
+        """Make `calls`, each a built-in function and its arguments, without a signal handler."""
+        exhaust_iterator(itertools.starmap(operator.call, calls))
+
+else:
+
+    def run_atomically(*calls: tuple[object, ...]) -> None:
+        """Like the above, without operator.call."""
+        partials = itertools.starmap(functools.partial, calls)
+        exhaust_iterator(map(functools.partial.__call__, partials))
 
 
 def check_not_nested() -> None:

@@ -6,7 +6,6 @@ import functools
 import inspect
 import threading
 from collections.abc import Callable, Coroutine
-from types import FrameType
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar
 
 from ._base import BaseLock, create_deferred_error, find_generator_frame
@@ -16,7 +15,7 @@ from ._connection import recover_connections
 from ._errors import LoftlockError, NotHeldError
 from ._hold import get_current_task
 from ._interrupts import check_not_nested
-from ._shortpath import ShortAcquisition, has_short_path, release_hold
+from ._shortpath import ShortHold, ShortRequest
 from ._steps import ReleaseCoroutine, run_steps, run_steps_async
 
 if TYPE_CHECKING:
@@ -50,12 +49,12 @@ class Lock(BaseLock):
             ConnectionClosedError: The daemon cannot be reached.
         """
         acquisition = _Acquisition(self)
-        self._run_acquisition(None, timeout, poll_interval, blocking, cancel_check)
+        self._run_acquisition(False, timeout, poll_interval, blocking, cancel_check)
         return acquisition
 
     def _run_acquisition(
         self,
-        generator_frame: FrameType | None,
+        is_block: bool,
         timeout: float | None = None,
         poll_interval: float | None = None,
         blocking: bool | None = None,
@@ -64,17 +63,17 @@ class Lock(BaseLock):
         options, request = self._options, None
         counter = self.lock_counter if self._holds else 0
         try:
-            if self._can_take_short_path() and (connection := find_connection(options.client)):
+            is_short = options.has_short_path and self._is_opaque and not self._holds
+            if is_short and (connection := find_connection(options.client)):
                 check_not_nested()
                 timeout = self.timeout if timeout is None else timeout
-                compute_deadline(timeout)  # It refuses an invalid one.
+                if timeout != -1:
+                    compute_deadline(timeout)  # It refuses an invalid one.
                 is_try = timeout == 0 or not (self.blocking if blocking is None else blocking)
-                request = ShortAcquisition(connection, self._name, [*options.modes.values()], [])
-                thread = threading.current_thread()
-                if hold := request.request_hold(self._encoded_name, options, thread, is_try):
-                    self._register_hold(hold, None)
-                    self._record_block(generator_frame)
+                request = ShortRequest(connection, self._name, options.mode_values)
+                if request.acquire_hold(self, is_try, is_block):
                     return
+            generator_frame = find_generator_frame() if is_block else None
             run_steps(self._acquire(None, timeout, poll_interval, blocking, cancel_check, request))
             self._record_block(generator_frame)
         except BaseException:  # An interrupt may have come after the last step.
@@ -84,19 +83,16 @@ class Lock(BaseLock):
                 self.release()
             elif request:
                 request.abandon()
-                self._outcomes[threading.current_thread()] = False
+                self._record_outcome(threading.current_thread(), False)
             raise
 
-    def _can_take_short_path(self) -> bool:
-        is_opaque = self._is_opaque and not self._holds
-        return is_opaque and has_short_path(self._options) and get_current_task() is None
-
     def _try_short_release(self) -> bool:
-        hold = self._holds.get(threading.current_thread()) if len(self._holds) == 1 else None
-        if not (hold and hold.is_short and hold.entries == [None]) or hold.is_exposed:
+        holds = self._holds
+        hold = holds.get(threading.current_thread())
+        if type(hold) is not ShortHold or len(holds) > 1 or len(hold.entries) != 1:
             return False
         check_not_nested()
-        return self._options.confirm_release and release_hold(hold, self._holds)
+        return hold.release_entry(holds)
 
     def release(self, force: bool = False) -> None:
         """Undo one `acquire` of the caller, or with `force` all. Do nothing if nobody holds it.
@@ -108,7 +104,7 @@ class Lock(BaseLock):
             run_steps(self._release(get_current_task(), force))
 
     def __enter__(self) -> Self:
-        self._run_acquisition(find_generator_frame())
+        self._run_acquisition(True)
         return self
 
     def __exit__(self, _: object, block_error: BaseException | None, *__: object) -> None:
@@ -183,7 +179,8 @@ class _Acquisition(Generic[_LockT]):
 
     def __exit__(self, _: object, block_error: BaseException | None, *__: object) -> None:
         try:
-            run_steps(self.lock._exit_block())
+            if not (isinstance(self.lock, Lock) and self.lock._try_short_release()):
+                run_steps(self.lock._exit_block())
         except LoftlockError as error:
             self.lock._handle_exit_error(error, block_error)
 

@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 import dataclasses
+import functools
 import inspect
 from collections.abc import Callable, Mapping
-from typing import TYPE_CHECKING, TypedDict
+from typing import TYPE_CHECKING, Any, TypedDict
 
 from . import _wire
 from ._client import Client
@@ -120,6 +121,11 @@ class LockOptions:
             | (_wire.FLAG_LABELS if self.labels else 0)
         )
         self.has_callback = bool(self.on_blocking or self.on_reclaim or self.on_lost)
+        # These serve _shortpath.py.
+        self.mode_values = tuple(self.modes.values())
+        self.target_prefix = _wire.encode_target(self.modes, self.encoded_lockspace, b"")
+        has_extension = self.has_callback or self.byte_range or self.labels or self.loop
+        self.has_short_path = self.thread_local and len(self.modes) == 1 and not has_extension
         if self.has_callback:
             for label in ("on_blocking", "on_reclaim", "on_lost"):
                 check_callback(label, getattr(self, label))
@@ -149,6 +155,23 @@ class LockOptions:
     def create_call(self, function: Callable[[], object], is_shielded: bool = False) -> Call:
         """Return the step that calls the blocking `function`."""
         return Call(function, self.executor, not self.run_in_executor, is_shielded)
+
+
+_get_shared_options = functools.lru_cache(maxsize=64, typed=True)(LockOptions)
+# The cache must not keep these objects alive.
+_UNSHARED_ARGUMENTS = frozenset(["executor", "loop", "on_blocking", "on_lost", "on_reclaim"])
+
+
+def get_options(
+    timeout: float, mode: Any, thread_local: bool, arguments: Mapping[str, Any]
+) -> LockOptions:
+    """Return options that other locks with equal arguments may share, and so nobody may change."""
+    if _UNSHARED_ARGUMENTS.isdisjoint(arguments):
+        try:
+            return _get_shared_options(timeout, mode, thread_local, **arguments)
+        except TypeError:  # An argument is unhashable, or invalid.
+            pass
+    return LockOptions(timeout, mode, thread_local, **arguments)
 
 
 def check_callback(label: str, callback: object) -> None:

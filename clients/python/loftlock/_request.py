@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
-from typing import Protocol
+from typing import Any, Protocol
 
 from . import _wire
 from ._resource import Mode
@@ -12,33 +12,36 @@ from ._resource import Mode
 class Request:
     """A request that waits for one event."""
 
-    __slots__ = (
-        "answer",
-        "frame",
-        "id",
-        "is_abandoned",
-        "is_canceled",
-        "is_done",
-        "queued_event",
-        "wakers",
-        "weakest_mode",
-    )
-
+    # Defaults in the class make an instance cheaper to create.
+    id = 0
     frame: bytes  # set when the connection queues it
+    answer = b""  # the event's body; stays empty if the connection ends first
+    is_abandoned = False
+    is_canceled = False
+    is_done = False
+    queued_event = b""  # the body of the last one from the present daemon
+    weakest_mode = 0  # of the down-conversions that wait for it
 
     def __init__(self) -> None:
-        self.id = 0
-        self.answer = b""  # the event's body; stays empty if the connection ends first
-        self.is_abandoned = False
-        self.is_canceled = False
-        self.is_done = False
-        self.queued_event = b""  # the body of the last one from the present daemon
-        self.weakest_mode = 0  # of the down-conversions that wait for it
         self.wakers: list[Callable[[], object]] = []  # one for each waiting thread or task
+
+    def finish(self, answer: bytes) -> None:
+        """Store `answer`, and wake the waiters."""
+        self.answer = answer
+        self.is_done = True
+        for wake_waiter in tuple(self.wakers):
+            wake_waiter()
 
     def accept_grant(self, body: bytes) -> None:
         """Apply a Granted event. It may be called again with the same `body`."""
         raise _wire.ProtocolError(f"event {body.hex()} grants a request that asked for no lock")
+
+    def consume_answer(self, connection: Any, data: bytearray) -> bool:
+        """Apply and clear `data` if it is exactly the usual answer, which skips the dispatch.
+
+        Only the request's one waiter calls it. An interrupt leaves `data` to the dispatch.
+        """
+        return False
 
     def has_accepted_grant(self) -> bool:
         """Return whether `accept_grant` has taken effect, even if it was interrupted."""

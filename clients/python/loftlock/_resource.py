@@ -94,6 +94,8 @@ def clean_path(path: AnyStr) -> AnyStr:
 
 def encode_name(name: Name) -> bytes:
     """Return `name` in the file system's encoding, or raise ValueError for its length."""
+    if type(name) is str and name and len(name) <= MAX_NAME_LENGTH and name.isascii():
+        return name.encode()
     return _encode_field("name", name, 1, MAX_NAME_LENGTH)
 
 

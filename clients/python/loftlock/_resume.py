@@ -285,7 +285,7 @@ def wait_for_close_confirmation(socket: BufferedSocket, session: Session) -> boo
             session.set_lease(*_wire.LEASE.unpack_from(body, 1))
 
     socket.shut_down(keeps_input=True)
-    socket.output = bytearray()  # Calls may still append to the connection's buffer.
+    socket.set_output(bytearray())  # Calls may still append to the connection's buffer.
     try:
         socket.check_descriptor()
         while not is_confirmed:

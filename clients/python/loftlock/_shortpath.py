@@ -1,92 +1,164 @@
 """An uncontended acquisition and release of one opaque name by a thread, without steps.
 
-They create and end an ordinary Hold, so either side can also be the general one.
+They use the ordinary request, Handle and Hold, so the general path can continue at any point.
+Whatever the answer does not affect is done while the daemon works on the request.
 """
 
 from __future__ import annotations
 
 import math
+import threading
 import time
+from typing import Any
 
 from . import _wire
-from ._connection import recover_connections
+from ._base import BaseLock, find_generator_frame
+from ._clock import read_boot_time
+from ._connection import Connection, recover_connections
 from ._grant import Grant
-from ._handle import LockRequest, discard_handles
-from ._hold import Hold
-from ._interrupts import mutex
-from ._options import LockOptions
+from ._handle import Handle, LockRequest, discard_handles
+from ._hold import Hold, get_current_task
+from ._interrupts import mutex, run_atomically
 from ._path import Resolution, ResourceName
+from ._request import Request
 
 # After this many seconds without an answer, the general path continues with the request.
 _ANSWER_TIMEOUT = 0.002
+_GRANTED_SIZE, _RELEASED_SIZE = _wire.GRANTED_FRAME.size, _wire.RELEASED_FRAME.size
+_unpack_grant = _wire.GRANTED_FRAME.unpack
 
 
-def has_short_path(options: LockOptions) -> bool:
-    """Return whether a Lock with `options` can use this module."""
-    has_extension = options.has_callback or options.byte_range or options.labels or options.loop
-    return options.thread_local and len(options.modes) == 1 and not has_extension
+class ShortHold(Hold):
+    """A Hold of one Handle, which creates its Grant at the first use.
 
+    Until then it is its own key in `Connection.holds`.
+    """
 
-class ShortAcquisition(LockRequest):
-    """A request that builds its Hold while the daemon works on it."""
+    _grant: Grant | None = None
+    handle: Handle
+    guards = intentions = ()  # type: ignore[assignment]
 
-    __slots__ = ("_encoded_name", "_options", "_thread", "hold")
+    def __init__(self, lock: BaseLock, connection: Connection) -> None:
+        self.name, self.options, self.connection = lock._name, lock._options, connection
+        self.owner = self.thread = threading.current_thread()
+        self.entries, self.generator_frames = [], []
+        self._encoded_name = lock._encoded_name
 
-    hold: Hold | None
-
-    def request_hold(
-        self, encoded_name: bytes, options: LockOptions, thread: object, is_try: bool
-    ) -> Hold | None:
-        """Return the granted Hold, or None if the general path has to continue."""
-        self._encoded_name, self._options, self._thread = encoded_name, options, thread
-        connection, self.hold = self.connection, None
-        flags = options.flags | (_wire.FLAG_TRY if is_try else 0)
-        flags |= _wire.FLAG_REPORT_QUEUED if connection.holds else 0  # as in Hold._append_request
-        target = _wire.encode_target(options.modes, options.encoded_lockspace, encoded_name)
-        self.send(options.owner, flags, target)
-        connection.wait_for_answer(self, time.monotonic() + _ANSWER_TIMEOUT, self._create_hold)
-        if not (self.is_done and self.handles and (hold := self.hold)) or connection.close_reason:
-            return None
+    @property
+    def grants(self) -> list[Grant]:  # type: ignore[override]
+        """See Hold."""
         with mutex:
-            hold.grants[0]._activate(self.handles, hold.resolution)
-            connection.holds[hold.grants[0]] = hold
-        return hold
+            return [self._grant or self._create_grant()]
 
-    def _create_hold(self) -> None:
-        connection, options = self.connection, self._options
-        hold = Hold(self.name, options, self._thread, False)
-        hold.connection, hold.is_short = connection, True
-        hold.resolution = Resolution([ResourceName(options.encoded_lockspace, self._encoded_name)])
-        hold.grants.append(Grant(connection, self.name, next(iter(options.modes)), options))
-        self.hold = hold
+    def _create_grant(self) -> Grant:
+        options, holds = self.options, self.connection.holds
+        grant = Grant(self.connection, self.name, next(iter(options.modes)), options)
+        name = ResourceName(options.encoded_lockspace, self._encoded_name)
+        grant._activate([self.handle], Resolution([name]))
+        run_atomically(
+            (holds.update, {grant: self} if self in holds else {}),
+            (holds.pop, self, None),
+            (setattr, self, "_grant", grant),
+        )
+        return grant
+
+    def release_entry(self, owners: dict[object, Hold]) -> bool:
+        """Release the only entry and leave `owners`, or return false for the general path."""
+        connection, handle = self.connection, self.handle
+        confirm = self.options.confirm_release
+        try:
+            with mutex:
+                if connection.close_reason or handle.is_released:
+                    return False
+                if confirmation := handle.append_unlock(confirm, _Confirmation):
+                    connection.send_as_leader()
+                else:
+                    connection.flush_output()
+                connection.holds.pop(self._grant or self, None)
+                owners.pop(self.owner, None)
+            if confirmation:
+                connection.read_answer(confirmation, math.inf, True)
+        except BaseException:
+            self.abandon()
+            owners.pop(self.owner, None)
+            recover_connections()
+            raise
+        if not confirmation.answer if confirmation else connection.close_reason:
+            raise handle.create_loss_error()
+        return True
+
+    def abandon(self, confirmation: Request | None = None) -> None:
+        """See Hold.abandon."""
+        with mutex:
+            discard_handles(self.connection, [self.handle])
+            self.connection.holds.pop(self._grant or self, None)
+
+
+class _Confirmation(Request):
+    """The confirmation of the release of a ShortHold."""
+
+    def consume_answer(self, connection: Any, data: bytearray) -> bool:
+        """See Request.consume_answer."""
+        if len(data) != _RELEASED_SIZE:
+            return False
+        header, number = _wire.RELEASED_FRAME.unpack(data)
+        if header != _wire.RELEASED_HEADER or connection.releases.get(number) is not self:
+            return False
+        self.answer, self.is_done = header[4:], True
+        del connection.releases[number]
+        data.clear()
+        return True
+
+
+class ShortRequest(LockRequest):
+    """The request of a ShortHold."""
+
+    _hold: ShortHold | None = None
+
+    def acquire_hold(self, lock: BaseLock, is_try: bool, is_block: bool) -> bool:
+        """Register a hold in `lock`, or return false if the general path has to continue."""
+        connection, options = self.connection, lock._options
+        # Hold._check_self_deadlock needs the ticket.
+        flags = options.flags | _wire.FLAG_REPORT_QUEUED if connection.holds else options.flags
+        target = options.target_prefix + lock._encoded_name
+        with mutex:
+            self.send(options.owner, flags | _wire.FLAG_TRY if is_try else flags, target)
+            connection.send_as_leader()
+        hold, task = ShortHold(lock, connection), get_current_task()
+        self._blank_handle = Handle(self, 0, (0, 0, None, 0))
+        lock._record_outcome(hold.thread, True)  # A failure replaces it.
+        generator_frame = find_generator_frame() if is_block else None
+        connection.read_answer(self, time.monotonic() + _ANSWER_TIMEOUT, True)
+        if not (self.is_done and self.handles) or connection.close_reason:
+            return False
+        hold.handle = self.handles[0]
+        self._hold = hold
+        connection.holds[hold] = hold
+        lock._register_hold(hold, task)
+        if generator_frame:
+            lock._record_block(generator_frame)
+        return True
+
+    def consume_answer(self, connection: Any, data: bytearray) -> bool:
+        """See Request.consume_answer."""
+        if len(data) != _GRANTED_SIZE or self.handles or self.is_abandoned:
+            return False
+        header, request_id, path, count, number, sequence, has_value = _unpack_grant(data)
+        if header != _wire.GRANTED_HEADER or request_id != self.id or count != 1 or has_value:
+            return False
+        if self.is_done or connection.deferred or read_boot_time() >= connection.lease_deadline:
+            return False
+        handle = self._blank_handle
+        handle.number, handle.sequence, handle.path = number, sequence, path
+        self.handles = [handle]
+        connection.handles[number] = handle
+        self.is_done = True
+        del connection.requests[request_id]
+        data.clear()
+        return True
 
     def abandon(self) -> None:
         """See LockRequest.abandon."""
         super().abandon()
-        if hold := getattr(self, "hold", None):
-            hold.grants[0]._forget()
-
-
-def release_hold(hold: Hold, holds: dict[object, Hold]) -> bool:
-    """Release the only entry of `hold` and remove it from `holds`, or else return false."""
-    connection, grant = hold.connection, hold.grants[0]
-    (handle,) = grant._handles
-
-    def forget_hold() -> None:
-        grant._forget()
-        holds.pop(hold.owner, None)
-
-    try:
-        with mutex:
-            if connection.close_reason or not (confirmation := handle.append_unlock(True)):
-                return False
-            hold.entries.clear()
-        connection.wait_for_answer(confirmation, math.inf, forget_hold)
-    except BaseException:
-        discard_handles(connection, [handle])
-        forget_hold()
-        recover_connections()
-        raise
-    if not confirmation.answer:
-        raise handle.create_loss_error()
-    return True
+        if self._hold:
+            self._hold.abandon()

@@ -4,17 +4,18 @@ from __future__ import annotations
 
 import contextlib
 import errno
+import itertools
 import os
 import select
 import socket
 import time
 
-from ._interrupts import exhaust_iterator, reraise_interrupt, suppress_system_errors
+from ._interrupts import reraise_interrupt, suppress_system_errors
 
 _MAX_ADDRESS_LENGTH = 107
 _RETRY_INTERVAL = 0.005
-_RECEIVE_SIZES = (16 << 10,)
-_SEND_FLAGS = (int(socket.MSG_NOSIGNAL),)
+_RECEIVE_SIZE = 16 << 10
+_SEND_FLAGS = int(socket.MSG_NOSIGNAL)
 
 
 class BufferedSocket:
@@ -22,14 +23,22 @@ class BufferedSocket:
 
     def __init__(self) -> None:
         self.input = bytearray()
-        self.output = bytearray()
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
         self._socket.setblocking(False)
         self.descriptor = self._socket.fileno()
-        self._identity = os.fstat(self.descriptor)
-        self.inode = self._identity.st_ino
+        status = os.fstat(self.descriptor)
+        self.inode, self._device = status.st_ino, status.st_dev
         self.epoll = select.epoll()  # for the reader thread
-        self._epoll_mask = select.EPOLLIN
+        self.epoll_mask = select.EPOLLIN
+        # Each `next` transfers bytes and updates the buffer without executing bytecode.
+        chunks = map(self._socket.recv, itertools.repeat(_RECEIVE_SIZE))
+        self._receipts = map(self.input.extend, chunks)
+        self.set_output(bytearray())
+
+    def set_output(self, output: bytearray) -> None:
+        """Make `output` the buffer that `send_output` sends."""
+        lengths = map(self._socket.send, itertools.repeat(output), itertools.repeat(_SEND_FLAGS))
+        self.output, self._sends = output, map(output.__delitem__, map(slice, lengths))
 
     def connect(self, path: str, deadline: float) -> None:
         """Connect to `path`, which may have any length."""
@@ -47,12 +56,13 @@ class BufferedSocket:
                     if time.monotonic() >= deadline:
                         raise
                     time.sleep(_RETRY_INTERVAL)
-        self.epoll.register(self.descriptor, self._epoll_mask)
+        self.epoll.register(self.descriptor, self.epoll_mask)
 
     def check_descriptor(self) -> None:
         """Raise OSError if other code has closed the descriptor, which wakes no thread."""
         try:
-            if os.path.samestat(os.fstat(self.descriptor), self._identity):
+            status = os.fstat(self.descriptor)
+            if status.st_ino == self.inode and status.st_dev == self._device:
                 return
         except OSError as error:
             reraise_interrupt(error)
@@ -61,21 +71,30 @@ class BufferedSocket:
     def send_output(self) -> None:
         """Send as much of `output` as the socket accepts."""
         self.check_descriptor()
-        lengths = map(self._socket.send, (self.output,), _SEND_FLAGS)
         try:
-            exhaust_iterator(map(self.output.__delitem__, map(slice, lengths)))
+            next(self._sends)
         except BlockingIOError as error:
             reraise_interrupt(error)
         except ConnectionError as error:  # Reading reports the daemon's reason.
             reraise_interrupt(error)
             self.output.clear()
 
-    def receive_input(self) -> None:
-        """Append the available bytes to `input`. Raise EOFError at the end of the connection."""
-        self.check_descriptor()
+    def create_poller(self) -> select.poll:
+        """Return an object with which one thread can wait for input."""
+        poller = select.poll()
+        poller.register(self.descriptor, select.POLLIN)
+        return poller
+
+    def receive_input(self, is_checked: bool = False) -> None:
+        """Append the available bytes to `input`. Raise EOFError at the end of the connection.
+
+        `is_checked` says that the caller has not slept since its `check_descriptor`.
+        """
+        if not is_checked:
+            self.check_descriptor()
         length = len(self.input)
         try:
-            exhaust_iterator(map(self.input.extend, map(self._socket.recv, _RECEIVE_SIZES)))
+            next(self._receipts)
         except BlockingIOError as error:
             reraise_interrupt(error)
             return
@@ -84,10 +103,10 @@ class BufferedSocket:
 
     def set_epoll_mask(self, mask: int) -> None:
         """Select the events that wake the reader thread."""
-        if mask != self._epoll_mask:
-            self._epoll_mask = -1  # After an interrupt, the next call repeats the change.
+        if mask != self.epoll_mask:
+            self.epoll_mask = -1  # After an interrupt, the next call repeats the change.
             self.epoll.modify(self.descriptor, mask)
-            self._epoll_mask = mask
+            self.epoll_mask = mask
 
     def shut_down(self, keeps_input: bool = False) -> None:
         """End the connection, which wakes the reader thread, or with `keeps_input` the output."""

@@ -14,6 +14,7 @@ import select
 import sys
 import threading
 import time
+import types
 import weakref
 from collections.abc import Callable, Coroutine, Generator
 from typing import TYPE_CHECKING, Any, TypeVar, Union
@@ -55,6 +56,12 @@ class _LoopReader:
 _loop_readers: weakref.WeakValueDictionary[object, _LoopReader] = weakref.WeakValueDictionary()
 
 
+@types.coroutine
+def _yield_to_loop() -> Generator[None, None, None]:
+    """Let the other tasks run, like asyncio.sleep(0)."""
+    yield
+
+
 class Wait:
     """A step that sends the output, and returns whether `request` is done before `deadline`."""
 
@@ -71,8 +78,11 @@ class Wait:
 
     async def run_async(self, loop: asyncio.AbstractEventLoop) -> bool:
         """Suspend the task."""
-        connection, request, future = self.connection, self.request, loop.create_future()
-        thread = threading.get_ident()
+        connection, request = self.connection, self.request
+        if not request.is_done and connection.spin_for_answer(request):
+            await _yield_to_loop()
+            return True
+        future, thread = loop.create_future(), threading.get_ident()
 
         def finish_wait() -> None:
             if not future.done():

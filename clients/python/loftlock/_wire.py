@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 import struct
 from collections.abc import Callable
 from typing import NamedTuple, Optional
@@ -87,6 +88,12 @@ RANGE = struct.Struct("<QQI")
 _CONVERT = struct.Struct("<IBIIBB")
 _DOWNGRADE = struct.Struct("<IBIBBB")
 _UNLOCK = struct.Struct("<IBIBB")
+# Whole frames. The first field has the length and the type.
+GRANTED_FRAME = struct.Struct("<5sIBBIQB")  # with one lock and no value block
+GRANTED_HEADER = UINT32.pack(GRANTED_FRAME.size - 4) + bytes([EVENT_GRANTED])
+RELEASED_FRAME = struct.Struct("<5sI")
+RELEASED_HEADER = UINT32.pack(RELEASED_FRAME.size - 4) + bytes([EVENT_RELEASED])
+RELEASED_RUN = re.compile(b"(?:%s.{4})+" % re.escape(RELEASED_HEADER), re.DOTALL)
 
 LOCK_BODY_OFFSET = _HEADER.size  # of what follows the ID
 FLAGS_OFFSET = 13  # in Lock and Convert
@@ -191,20 +198,29 @@ def encode_frame(body: bytes) -> bytes:
     return UINT32.pack(len(body)) + body
 
 
-def consume_events(data: bytearray, apply_event: Callable[[bytes], None]) -> None:
-    """Pass the body of each complete frame in `data` to `apply_event`, and then remove it."""
+def consume_events(
+    data: bytearray,
+    apply_event: Callable[[bytes], None],
+    consume_run: Callable[[bytearray], bool] | None = None,
+) -> None:
+    """Pass the body of each complete frame in `data` to `apply_event`, and then remove it.
+
+    `consume_run` is tried first, and returns true if it has applied and removed leading frames.
+    """
     while len(data) >= 4:
-        (length,) = UINT32.unpack_from(data)
-        if not 1 <= length <= MAX_EVENT_LENGTH:
-            raise ProtocolError(f"frame length {length} is out of range")
-        if len(data) < 4 + length:
+        if consume_run and consume_run(data):
+            continue
+        end = 4 + UINT32.unpack_from(data)[0]
+        if not 4 < end <= 4 + MAX_EVENT_LENGTH:
+            raise ProtocolError(f"frame length {end - 4} is out of range")
+        if len(data) < end:
             return
-        body = bytes(data[4 : 4 + length])
+        body = bytes(data[4:end])
         try:
             apply_event(body)
         except (struct.error, IndexError) as error:
             raise ProtocolError(f"event {body[:32].hex()} is malformed") from error
-        del data[: 4 + length]
+        del data[:end]
 
 
 def decode_welcome(body: bytes) -> Welcome:

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import functools
+import itertools
 import os
 import random
 import signal
@@ -10,7 +11,9 @@ import subprocess
 import sys
 import time
 
+import loftlock
 from loftlock import FileLock, Lock, Mode, MultiLock, RangeOwner
+from loftlock._interrupts import is_mutex_owned
 
 from .cluster import REPOSITORY
 from .support import TIMEOUT, ClusterTestCase, wait_until
@@ -26,6 +29,28 @@ next(rows)
 print(flush=True)
 sys.stdin.read()
 """
+
+
+def run_with_interrupt(function, bytecode_index):
+    """Raise KeyboardInterrupt at that bytecode of the package, and return whether it was reached."""
+    directory, indexes = os.path.dirname(loftlock.__file__), itertools.count()
+
+    def trace_frame(frame, event, _):
+        if not frame.f_code.co_filename.startswith(directory):
+            return None
+        frame.f_trace_opcodes = True
+        if event == "opcode" and next(indexes) == bytecode_index:
+            raise KeyboardInterrupt
+        return trace_frame
+
+    sys.settrace(trace_frame)
+    try:
+        function()
+    except KeyboardInterrupt:
+        return True
+    finally:
+        sys.settrace(None)
+    return False
 
 
 class InterruptTest(ClusterTestCase):
@@ -71,6 +96,28 @@ class InterruptTest(ClusterTestCase):
                 pass
 
         self.interrupt_repeatedly(KeyboardInterrupt(), use_lock, lambda: lock.release(force=True))
+        self.acquire_grant(self.second)
+
+    def test_interrupt_at_each_bytecode_leaks_no_uncontended_lock(self):
+        lock, connection = Lock(self.name, TIMEOUT, client=self.first), self.first._connection
+
+        def use_lock():
+            with lock:
+                pass
+
+        def is_idle():
+            return not (connection.requests or connection.releases or connection.holds)
+
+        use_lock()
+        bytecode_index = 0
+        while run_with_interrupt(use_lock, bytecode_index):
+            self.assertFalse(is_mutex_owned() or connection._leader, bytecode_index)
+            lock.release(force=True)
+            with lock:
+                self.assertEqual(lock.lock_counter, 1, bytecode_index)
+            wait_until(is_idle, f"the interrupt at bytecode {bytecode_index} has left nothing")
+            bytecode_index += 1
+        self.assertGreater(bytecode_index, 500)
         self.acquire_grant(self.second)
 
     def test_interrupts_leak_no_range(self):

@@ -78,6 +78,23 @@ class TimeNamespaceTest(ScriptedDaemonTestCase):
 
 
 class ScriptedDaemonTest(ScriptedDaemonTestCase):
+    def test_idle_client_sees_shorter_lease_at_once(self):
+        acquisition = self.start_acquisition(thread_local=False)
+        self.grant_request()
+        grant = acquisition.result(TIMEOUT).lock.grant
+        self.assertTrue(grant.is_valid)
+        self.send_event("Bq", 9, 1)
+        self.assertFalse(grant.is_valid)
+        self.send_event("Bq", 9, FAR_DEADLINE)
+        self.assertTrue(grant.is_valid)
+
+    def test_uncontended_grant_waits_for_lease(self):
+        self.send_event("Bq", 9, 1)
+        self.assertTrue(self.client.is_suspended)
+        # The grant of the first ID is readable as soon as the request is sent.
+        self.send_event("BIBBIQB", 2, 1, 0, 1, 42, 7, 0)
+        self.assertRaises(loftlock.Timeout, loftlock.Lock("/a", 0.05, client=self.client).acquire)
+
     def test_allow_delegation_is_second_byte_of_flags(self):
         self.start_acquisition(mode="PR", allow_delegation=True, read_value=True)
         self.assertEqual(self.read_request()[9:], bytes([0x84, 0x01, 7, 3, 7, 0]) + b"/a")
