@@ -12,6 +12,7 @@ from . import _wire
 from ._client import Client
 from ._connection import Connection
 from ._grant import Grant
+from ._interrupts import reraise_interrupt
 from ._resource import Kind, Mode, check_byte_range, encode_labels, encode_lockspace
 from ._steps import Call
 
@@ -158,8 +159,10 @@ class LockOptions:
 
 
 _get_shared_options = functools.lru_cache(maxsize=64, typed=True)(LockOptions)
-# The cache must not keep these objects alive.
-_UNSHARED_ARGUMENTS = frozenset(["executor", "loop", "on_blocking", "on_lost", "on_reclaim"])
+# The cache must not keep these alive, or cannot compare them exactly.
+_UNSHARED_ARGUMENTS = frozenset(
+    ["byte_range", "executor", "labels", "loop", "on_blocking", "on_lost", "on_reclaim"]
+)
 
 
 def get_options(
@@ -169,8 +172,8 @@ def get_options(
     if _UNSHARED_ARGUMENTS.isdisjoint(arguments):
         try:
             return _get_shared_options(timeout, mode, thread_local, **arguments)
-        except TypeError:  # An argument is unhashable, or invalid.
-            pass
+        except TypeError as error:  # An argument is unhashable, or invalid.
+            reraise_interrupt(error)
     return LockOptions(timeout, mode, thread_local, **arguments)
 
 

@@ -9,7 +9,6 @@ from __future__ import annotations
 import math
 import threading
 import time
-from typing import Any
 
 from . import _wire
 from ._base import BaseLock, find_generator_frame
@@ -64,26 +63,31 @@ class ShortHold(Hold):
 
     def release_entry(self, owners: dict[object, Hold]) -> bool:
         """Release the only entry and leave `owners`, or return false for the general path."""
-        connection, handle = self.connection, self.handle
-        confirm = self.options.confirm_release
         try:
-            with mutex:
-                if connection.close_reason or handle.is_released:
-                    return False
-                if confirmation := handle.append_unlock(confirm, _Confirmation):
-                    connection.send_as_leader()
-                else:
-                    connection.flush_output()
-                connection.holds.pop(self._grant or self, None)
-                owners.pop(self.owner, None)
-            if confirmation:
-                connection.read_answer(confirmation, math.inf, True)
+            return self._release_handle(owners)
         except BaseException:
             self.abandon()
             owners.pop(self.owner, None)
             recover_connections()
             raise
-        if not confirmation.answer if confirmation else connection.close_reason:
+
+    def _release_handle(self, owners: dict[object, Hold]) -> bool:
+        connection, handle, confirm = self.connection, self.handle, self.options.confirm_release
+        with mutex:
+            if connection.close_reason or handle.is_released:
+                return False
+            confirmation = handle.append_unlock(confirm, _Confirmation)
+            if confirm:
+                connection.send_as_leader()
+            else:
+                connection.flush_output()
+            connection.holds.pop(self._grant or self, None)
+            owners.pop(self.owner, None)
+        if confirm and confirmation:
+            connection.read_answer(confirmation, math.inf, True)
+            if confirmation.answer:
+                return True
+        if connection.close_reason:
             raise handle.create_loss_error()
         return True
 
@@ -97,7 +101,7 @@ class ShortHold(Hold):
 class _Confirmation(Request):
     """The confirmation of the release of a ShortHold."""
 
-    def consume_answer(self, connection: Any, data: bytearray) -> bool:
+    def consume_answer(self, connection: Connection, data: bytearray) -> bool:
         """See Request.consume_answer."""
         if len(data) != _RELEASED_SIZE:
             return False
@@ -114,6 +118,7 @@ class ShortRequest(LockRequest):
     """The request of a ShortHold."""
 
     _hold: ShortHold | None = None
+    _blank_handle: Handle  # for `consume_answer` to fill in
 
     def acquire_hold(self, lock: BaseLock, is_try: bool, is_block: bool) -> bool:
         """Register a hold in `lock`, or return false if the general path has to continue."""
@@ -139,7 +144,7 @@ class ShortRequest(LockRequest):
             lock._record_block(generator_frame)
         return True
 
-    def consume_answer(self, connection: Any, data: bytearray) -> bool:
+    def consume_answer(self, connection: Connection, data: bytearray) -> bool:
         """See Request.consume_answer."""
         if len(data) != _GRANTED_SIZE or self.handles or self.is_abandoned:
             return False

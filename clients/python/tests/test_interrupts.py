@@ -13,7 +13,7 @@ import time
 
 import loftlock
 from loftlock import FileLock, Lock, Mode, MultiLock, RangeOwner
-from loftlock._interrupts import is_mutex_owned
+from loftlock._interrupts import defer_finalizers, is_mutex_owned
 
 from .cluster import REPOSITORY
 from .support import TIMEOUT, ClusterTestCase, wait_until
@@ -32,7 +32,7 @@ sys.stdin.read()
 
 
 def run_with_interrupt(function, bytecode_index):
-    """Raise KeyboardInterrupt at that bytecode of the package, and return whether it was reached."""
+    """Raise KeyboardInterrupt at `bytecode_index` in the package, or return false."""
     directory, indexes = os.path.dirname(loftlock.__file__), itertools.count()
 
     def trace_frame(frame, event, _):
@@ -43,13 +43,14 @@ def run_with_interrupt(function, bytecode_index):
             raise KeyboardInterrupt
         return trace_frame
 
-    sys.settrace(trace_frame)
-    try:
-        function()
-    except KeyboardInterrupt:
-        return True
-    finally:
-        sys.settrace(None)
+    with defer_finalizers():  # A finalizer would swallow the interrupt.
+        sys.settrace(trace_frame)
+        try:
+            function()
+        except KeyboardInterrupt:
+            return True
+        finally:
+            sys.settrace(None)
     return False
 
 
