@@ -1,6 +1,7 @@
 """Exceptions from signal handlers, and the end of the interpreter."""
 
 import contextlib
+import dis
 import errno
 import functools
 import itertools
@@ -10,6 +11,7 @@ import signal
 import subprocess
 import sys
 import time
+from unittest import mock
 
 import loftlock
 from loftlock import FileLock, Lock, Mode, MultiLock, RangeOwner
@@ -39,7 +41,9 @@ def run_with_interrupt(function, bytecode_index):
         if not frame.f_code.co_filename.startswith(directory):
             return None
         frame.f_trace_opcodes = True
-        if event == "opcode" and next(indexes) == bytecode_index:
+        # The marker NOT_TAKEN of Python 3.14 runs no signal handler, and is outside any `try`.
+        is_marker = dis.opname[frame.f_code.co_code[frame.f_lasti]] == "NOT_TAKEN"
+        if event == "opcode" and not is_marker and next(indexes) == bytecode_index:
             raise KeyboardInterrupt
         return trace_frame
 
@@ -120,6 +124,11 @@ class InterruptTest(ClusterTestCase):
             bytecode_index += 1
         self.assertGreater(bytecode_index, 500)
         self.acquire_grant(self.second)
+
+    @mock.patch("loftlock._shortpath._ANSWER_TIMEOUT", 0)
+    @mock.patch("loftlock._connection.Connection._spin_until_readable", lambda *_: False)
+    def test_interrupt_at_each_bytecode_leaks_no_lock_with_late_answer(self):
+        self.test_interrupt_at_each_bytecode_leaks_no_uncontended_lock()
 
     def test_interrupts_leak_no_range(self):
         owner = RangeOwner(self.name, client=self.first)
