@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
@@ -17,10 +16,6 @@ import (
 const (
 	// maxAdminCallCount is the number of unanswered admin requests of one client.
 	maxAdminCallCount = 64
-	// A dump can have thousands of entries, so few run at a time: that bounds
-	// their memory and the length of a loop iteration.
-	maxRunningDumpCount = 4
-	maxQueuedDumpCount  = 256
 	// maxSmallAnswerLength is the longest answer that is no larger than its refusal would be.
 	maxSmallAnswerLength = 256
 	// An answer that is larger than the buffers' limit may raise the usage to answerUsagePercent of the cap.
@@ -184,17 +179,17 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 	}
 	switch request.Command {
 	case wire.AdminStatus:
-		d.requestClusterStatus(call)
+		d.statusCollector.requestClusterStatus(call)
 	case wire.AdminNode:
 		d.requestNodeStatus(call, d.getNode())
 	case wire.AdminMember:
 		d.requestNodeStatus(call, request.Node)
 	case wire.AdminLocks:
-		d.dumpLocks(call, &request)
+		d.dumps.dumpLocks(call, &request)
 	case wire.AdminList:
-		d.requestListing(call, &request)
+		d.lister.requestListing(call, &request)
 	case wire.AdminRanges:
-		d.dumpRanges(call, &request)
+		d.dumps.dumpRanges(call, &request)
 	case wire.AdminLocation:
 		if d.checkResource(call, &request) {
 			call.finish(json.Marshal(d.engine.GetCachedLocation(request.Lockspace, request.Name)))
@@ -211,7 +206,7 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 	case wire.AdminDrainNode:
 		d.requestDrain(call, request.Node, request.Action)
 	case wire.AdminFenceNode:
-		d.fenceNode(call, &request)
+		d.fencing.fenceNode(call, &request)
 	case wire.AdminEvict:
 		d.requestEviction(call, &request)
 	case wire.AdminFenceAck:
@@ -239,61 +234,6 @@ func (d *Daemon) checkResource(call adminCall, request *wire.AdminRequest) bool 
 		return false
 	}
 	return true
-}
-
-// queuedDump is an AdminLocks or AdminRanges request that waits for its turn.
-type queuedDump struct {
-	call    adminCall
-	request *wire.AdminRequest
-}
-
-func (d *Daemon) dumpLocks(call adminCall, request *wire.AdminRequest) {
-	switch {
-	case !d.checkResource(call, request):
-	case len(d.queuedDumps) == maxQueuedDumpCount:
-		call.fail(wire.StatusUnavailable, fmt.Errorf("more than %d lock dumps are waiting: try again", maxQueuedDumpCount))
-	default:
-		d.queuedDumps = append(d.queuedDumps, queuedDump{call, request})
-		d.startDumps()
-	}
-}
-
-func (d *Daemon) dumpRanges(call adminCall, request *wire.AdminRequest) {
-	isModeValid := request.Mode == resource.PR || request.Mode == resource.EX
-	if !isModeValid || request.Range == nil || request.Range.Start > request.Range.Last {
-		call.fail(wire.StatusInvalid,
-			fmt.Errorf("mode is %v and range is %+v: expected PR or EX, and start <= last", request.Mode, request.Range))
-		return
-	}
-	d.dumpLocks(call, request)
-}
-
-func (d *Daemon) startDumps() {
-	for len(d.queuedDumps) > 0 && d.runningDumpCount < min(maxRunningDumpCount+d.engine.CountStalledDumps(), maxQueuedDumpCount) {
-		call, request := d.queuedDumps[0].call, d.queuedDumps[0].request
-		d.queuedDumps = slices.Delete(d.queuedDumps, 0, 1)
-		d.runningDumpCount++
-		finishDump := func(dump wire.LockDump, err error) {
-			viewer := call.client.getViewer()
-			d.computeAnswer(func(context.Context) (any, error) {
-				viewer.presentEntries(dump.Granted, dump.Waiting)
-				return dump, err
-			}, func(payload []byte, err error) {
-				call.finish(payload, err)
-				d.runningDumpCount--
-				d.startDumps()
-			})
-		}
-		if request.Command == wire.AdminLocks {
-			d.engine.DumpLocks(request.Lockspace, request.Name, request.Kind, finishDump)
-			continue
-		}
-		if !call.client.hasSession { // It owns no range, and its session number may be another client's.
-			request.Range.Owner = 0
-		}
-		d.engine.DumpRanges(call.client.session, request.Lockspace, request.Name, request.Kind, *request.Range,
-			request.Mode, finishDump)
-	}
 }
 
 func (d *Daemon) remaster(call adminCall, request *wire.AdminRequest) {

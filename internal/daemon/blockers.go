@@ -31,7 +31,7 @@ type blockerQuery struct {
 }
 
 // addBlockers sets Blockers or BlockerError of each waiter in locks. It runs outside the loop.
-func (d *Daemon) addBlockers(ctx context.Context, locks []*wire.ListedLock) {
+func (l *lister) addBlockers(ctx context.Context, locks []*wire.ListedLock) {
 	ctx, cancel := context.WithTimeout(ctx, blockerTimeout)
 	defer cancel()
 	waiters := map[blockerQuery][]*wire.ListedLock{}
@@ -50,7 +50,7 @@ func (d *Daemon) addBlockers(ctx context.Context, locks []*wire.ListedLock) {
 		slots <- struct{}{}
 		queries.Go(func() {
 			defer func() { <-slots }()
-			dump, err := d.waitForDump(ctx, query)
+			dump, err := l.waitForDump(ctx, query)
 			for _, waiter := range group {
 				setBlockers(waiter, &dump, err)
 			}
@@ -59,7 +59,8 @@ func (d *Daemon) addBlockers(ctx context.Context, locks []*wire.ListedLock) {
 	queries.Wait()
 }
 
-func (d *Daemon) waitForDump(ctx context.Context, query blockerQuery) (dump wire.LockDump, err error) {
+func (l *lister) waitForDump(ctx context.Context, query blockerQuery) (dump wire.LockDump, err error) {
+	d := l.daemon
 	var result wire.LockDump
 	done := make(chan error, 1)
 	finish := func(dump wire.LockDump, err error) { result = dump; done <- err }
@@ -105,7 +106,7 @@ func setBlockers(waiter *wire.ListedLock, dump *wire.LockDump, err error) {
 
 // addPathsOfBlockers gives a waiter for an inode, such as a path lock behind a flock(2), the path that its blocker has open.
 // Only an operator may see that.
-func (d *Daemon) addPathsOfBlockers(ctx context.Context, locks []*wire.ListedLock) {
+func (l *lister) addPathsOfBlockers(ctx context.Context, locks []*wire.ListedLock) {
 	ctx, cancel := context.WithTimeout(ctx, blockerTimeout)
 	defer cancel()
 	queryCount := 0
@@ -115,14 +116,14 @@ func (d *Daemon) addPathsOfBlockers(ctx context.Context, locks []*wire.ListedLoc
 		}
 		queryCount++
 		var members []view.Member
-		_ = d.runInline(func() { // A stopped daemon lists nothing.
-			if member := d.view.FindNode(waiter.Blockers[0].Node); member != nil {
+		_ = l.daemon.runInline(func() { // A stopped daemon lists nothing.
+			if member := l.daemon.view.FindNode(waiter.Blockers[0].Node); member != nil {
 				members = append(members, *member)
 			}
 		})
 		family := waiter.Name[:bytes.LastIndexByte(waiter.Name, '/')+1]
 		merge := &lockMerge{selection: lockSelection{limit: wire.DefaultListedCount}}
-		d.mergeLocks(ctx, merge, members, &wire.LockFilter{
+		l.mergeLocks(ctx, merge, members, &wire.LockFilter{
 			PID: waiter.Blockers[0].PID, Lockspace: waiter.Lockspace, Directories: [][]byte{family}, Limit: wire.DefaultListedCount,
 		})
 		for _, held := range merge.selection.locks {

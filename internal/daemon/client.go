@@ -107,7 +107,7 @@ func (c *client) handleRequest(request *wire.Request) {
 		c.handleResumptionRequest(request)
 	case request.Type == wire.RequestLock && c.daemon.drain.isDraining && c.isRefusedByDrain():
 		c.refuseLockForDrain(request.ID)
-	case request.Type == wire.RequestLock && c.daemon.terminationTime != 0 && c.token == 0 && c.heldCount == 0 && c.mount == nil:
+	case request.Type == wire.RequestLock && c.daemon.terminator.startTime != 0 && c.token == 0 && c.heldCount == 0 && c.mount == nil:
 		c.failRequest(request.ID, wire.StatusUnavailable, errStopping)
 	default:
 		c.handleOperation(request)

@@ -65,12 +65,11 @@ type Daemon struct {
 	transport     *transport.Transport
 	runner        *runner.Runner
 	statusPool    statusPool
-	nameQuota     nameQuota
-	listingSlots  listingSlots
+	lister        lister
 	registry      *registry.Registry
 	registryQueue registryQueue
-	fencing       fencingState
-	demotion      demotionState
+	fencing       fencer
+	demotion      demotionReporter
 
 	// capBytes is memory_cap, which can change while the daemon runs.
 	capBytes           atomic.Int64
@@ -92,8 +91,8 @@ type Daemon struct {
 	// pendingSaveCount is the number of calls of startSave whose file is not written yet.
 	pendingSaveCount atomic.Int32
 
-	leaseFile, memoryFile, drainFile publicFile
-	sealSave                         sealSaveState
+	leaseFile, memoryFile publicFile
+	sealSave              sealSaveState
 
 	mutex sync.Mutex
 	loopState
@@ -115,16 +114,13 @@ type loopState struct {
 	// expectsRestart says that the daemon is stopping, and that the clients which can are to connect to the next one.
 	expectsRestart bool
 	// leavesLocks says that the daemon exits for a successor.
-	leavesLocks bool
-	// terminationTime is when Terminate was first called, or zero.
-	terminationTime time.Duration
-	replay          replayState
-	drain           drainState
-	viewBarriers    []*viewBarrier
-	jobs            jobCache
-	memoryRecord    memoryRecord
-	// drainedIncarnation is from the drain record of an earlier daemon, or zero.
-	drainedIncarnation uint64
+	leavesLocks  bool
+	terminator   terminator
+	replay       replayState
+	drain        drainer
+	viewBarriers viewBarrierQueue
+	jobs         jobCache
+	memoryRecord memoryRecord
 	mountState
 	proxyState
 
@@ -142,11 +138,9 @@ type loopState struct {
 	waitTimes   waitTimes
 	longWaits   longWaitReport
 
-	pastEvents         []wire.MembershipEvent
-	statusRequests     []adminCall
-	isCollectingStatus bool
-	queuedDumps        []queuedDump
-	runningDumpCount   int
+	eventLog        eventLog
+	statusCollector statusCollector
+	dumps           dumpQueue
 
 	// These are reused for every message.
 	requests       [engine.InputBatchLength]wire.Request
@@ -183,7 +177,7 @@ func Start(settings *config.Config, options Options) (*Daemon, error) {
 	d.addCleanup(d.flushLog)
 	d.clients = make(map[*client]struct{})
 	d.scheduler = newScheduler()
-	d.listingSlots = newListingSlots()
+	d.connectComponents()
 	d.loadReport.Store(&view.LoadReport{})
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
 	if err := d.openResources(); err != nil {
@@ -194,13 +188,19 @@ func Start(settings *config.Config, options Options) (*Daemon, error) {
 	d.logger.Info("daemon started", "name", resolved.Name, "incarnation", d.incarnation, "address", resolved.Address,
 		"socket", settings.Socket.Path, "memory_cap", bytesize.Size(d.capBytes.Load()).String())
 	warnAboutDescriptorLimit(settings, d.logger)
-	d.startFencing()
+	d.fencing.startTasks()
 	if d.isRestartable {
 		d.goroutines.Go(d.repairFiles)
 	}
 	context.AfterFunc(d.ctx, func() { d.loop.Post(func() { d.isStopped = true }) })
 	go d.runLoop()
 	return d, nil
+}
+
+func (d *Daemon) connectComponents() {
+	d.lister = newLister(d)
+	d.fencing.daemon, d.drain.daemon, d.demotion.daemon, d.viewBarriers.daemon = d, d, d, d
+	d.eventLog.daemon, d.statusCollector.daemon, d.dumps.daemon, d.terminator.daemon = d, d, d, d
 }
 
 // CheckConfig normalizes settings and checks them against the engine's limits.
@@ -240,7 +240,7 @@ func (d *Daemon) openResources() (err error) {
 		d.logger.Info("clients of the previous daemon still run; it must be fenced unless they replay their locks or exit",
 			"processes", inherited)
 	}
-	if err := d.prepareFencing(); err != nil {
+	if err := d.fencing.prepareConfig(); err != nil {
 		return err
 	}
 
@@ -287,7 +287,7 @@ func (d *Daemon) openResources() (err error) {
 	d.loadInheritedSessions()
 	d.numberGate = newNumberGate(d.config.IsNodeAutomatic, d.expectsResumptions())
 	d.keepCapForReplay()
-	d.readDrainRecord()
+	d.drain.readRecord()
 	serveMetrics, err := d.listenForMetrics(d.expectsResumptions())
 	if err != nil && d.expectsResumptions() {
 		d.logger.Error("starting without metrics, because clients wait to replay their locks", "error", err)
@@ -398,8 +398,8 @@ func (d *Daemon) runEngine() (deadline time.Duration) {
 		if len(d.readyProxies) > 0 {
 			d.advanceProxies()
 		}
-		if len(d.viewBarriers) > 0 {
-			d.finishViewBarriers()
+		if len(d.viewBarriers.barriers) > 0 {
+			d.viewBarriers.finishBarriers()
 		}
 		if d.replay.phase == replayAwaitingClients {
 			d.endClientReplays()
@@ -408,9 +408,9 @@ func (d *Daemon) runEngine() (deadline time.Duration) {
 		if d.replay.phase == replayAwaitingEngine {
 			d.releasePredecessor()
 		}
-		d.startDumps()
+		d.dumps.startDumps()
 		d.mesh.SendOutput()
-		d.reportSuspects()
+		d.demotion.reportSuspects()
 	}
 	d.loop.Flush()
 	d.markIdleSessions()

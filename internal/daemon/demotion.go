@@ -9,8 +9,9 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// demotionState is what the daemon has told membership about its clients and its peers.
-type demotionState struct {
+// demotionReporter tells membership about the node's clients and peers.
+type demotionReporter struct {
+	daemon *Daemon
 	// suspects is the engine's latest list, or nil. The list is immutable.
 	suspects atomic.Pointer[[]view.MemberID]
 	// activityReportTime is when a lock request is next reported. It is guarded by Daemon.mutex.
@@ -18,29 +19,31 @@ type demotionState struct {
 }
 
 // getSuspects implements membership.Config.GetSuspects.
-func (d *Daemon) getSuspects() []view.MemberID {
-	if suspects := d.demotion.suspects.Load(); suspects != nil {
+func (r *demotionReporter) getSuspects() []view.MemberID {
+	if suspects := r.suspects.Load(); suspects != nil {
 		return *suspects
 	}
 	return nil
 }
 
 // reportSuspects is called after each run of the engine. It also reports the activity of a master without clients.
-func (d *Daemon) reportSuspects() {
+func (r *demotionReporter) reportSuspects() {
+	d := r.daemon
 	if d.engine.TakeServiceLeaseDemand() {
-		d.reportActivity(0)
+		r.reportActivity(0)
 	}
-	if !slices.Equal(d.engine.GetSuspects(), d.getSuspects()) {
-		d.demotion.suspects.Store(new(d.engine.GetSuspects()))
+	if !slices.Equal(d.engine.GetSuspects(), r.getSuspects()) {
+		r.suspects.Store(new(d.engine.GetSuspects()))
 		d.goroutines.Go(d.runner.ReportSuspects)
 	}
 }
 
 // reportActivity is called for each lock request. A report lasts for a failure timeout, and doubles the rate of renewals.
 // A worker masters nothing, so it needs the service lease only for its delegations.
-func (d *Daemon) reportActivity(flags wire.Flags) {
-	if d.now >= d.demotion.activityReportTime && (d.config.Role == view.RoleServer || flags&wire.FlagAllowDelegation != 0) {
-		d.demotion.activityReportTime = d.now + d.config.FailureTimeout/2
+func (r *demotionReporter) reportActivity(flags wire.Flags) {
+	d := r.daemon
+	if d.now >= r.activityReportTime && (d.config.Role == view.RoleServer || flags&wire.FlagAllowDelegation != 0) {
+		r.activityReportTime = d.now + d.config.FailureTimeout/2
 		d.goroutines.Go(d.runner.ReportActivity)
 	}
 }

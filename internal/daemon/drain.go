@@ -41,6 +41,16 @@ var (
 	errStopping      = errors.New("the daemon is stopping")
 )
 
+// drainer runs the node's drain. Daemon.mutex guards it.
+type drainer struct {
+	daemon *Daemon
+	drainState
+	// recordFile tells a successor of the drain. drainedIncarnation is from that of an earlier daemon, or zero.
+	recordFile         publicFile
+	drainedIncarnation uint64
+}
+
+// drainState is what a cancellation resets.
 type drainState struct {
 	isDraining bool
 	// isLeaving is set once the node holds no lock and grants none.
@@ -63,73 +73,73 @@ type drainState struct {
 }
 
 // Shutdown starts a drain that ends in bounded time, and returns at once. Use Wait.
-func (d *Daemon) Shutdown() { d.post(d.startShutdown) }
+func (d *Daemon) Shutdown() { d.post(d.drain.startShutdown) }
 
-func (d *Daemon) startShutdown() {
-	if d.drain.releaseDeadline == 0 {
-		d.drain.releaseDeadline = d.now + d.config.DrainTimeout
-		d.startDrain()
+func (r *drainer) startShutdown() {
+	if r.releaseDeadline == 0 {
+		r.releaseDeadline = r.daemon.now + r.daemon.config.DrainTimeout
+		r.startDrain()
 	}
 }
 
-func (d *Daemon) startDrain() {
-	if d.drain.isDraining {
+func (r *drainer) startDrain() {
+	d := r.daemon
+	if r.isDraining {
 		return
 	}
 	d.logger.Info("draining", "holder_count", len(d.listHolders()))
-	d.drain.isDraining, d.drain.progressTime = true, d.now
+	r.isDraining, r.progressTime = true, d.now
 	for client := range d.clients {
 		if client.isRefusedByDrain() {
 			client.refuseDeferredForDrain()
 		}
 	}
-	isShutdown := d.drain.releaseDeadline != 0
+	isShutdown := r.releaseDeadline != 0
 	d.goroutines.Go(func() {
-		if cause := d.runDrain(isShutdown); !errors.Is(cause, errDrainCanceled) {
+		if cause := r.runDrain(isShutdown); !errors.Is(cause, errDrainCanceled) {
 			d.stop(cause)
 			return
 		}
 		d.runner.CancelDrain()
-		d.post(d.finishCancellation)
+		d.post(r.finishCancellation)
 	})
 }
 
-func (d *Daemon) handleDrainRequest(call adminCall, action string) {
-	drain := &d.drain
-	hadPreviousDrain := action == wire.DrainCancel && d.cancelPreviousDrain()
+func (r *drainer) handleRequest(call adminCall, action string) {
+	hadPreviousDrain := action == wire.DrainCancel && r.cancelPreviousDrain()
 	switch {
 	case action == "":
-		drain.calls = append(drain.calls, call)
-		d.startLastingDrain()
+		r.calls = append(r.calls, call)
+		r.startLastingDrain()
 	case action != wire.DrainCancel:
 		call.fail(wire.StatusInvalid, fmt.Errorf("unknown drain action %q", action))
-	case !drain.isDraining && hadPreviousDrain:
+	case !r.isDraining && hadPreviousDrain:
 		call.finishEmpty(nil)
-	case !drain.isDraining:
+	case !r.isDraining:
 		call.fail(wire.StatusInvalid, errors.New("the node is not draining"))
-	case drain.releaseDeadline != 0:
+	case r.releaseDeadline != 0:
 		call.fail(wire.StatusUnavailable, errStopping)
-	case drain.failure != nil:
-		call.fail(wire.StatusUnavailable, fmt.Errorf("the node must leave: %w", drain.failure))
-	case drain.isLeaving:
+	case r.failure != nil:
+		call.fail(wire.StatusUnavailable, fmt.Errorf("the node must leave: %w", r.failure))
+	case r.isLeaving:
 		call.fail(wire.StatusUnavailable, errors.New("the node has ended its lease and is leaving"))
 	default:
-		drain.cancelCalls = append(drain.cancelCalls, call)
+		r.cancelCalls = append(r.cancelCalls, call)
 	}
 }
 
 // finishCancellation resumes the service, unless Shutdown was called meanwhile.
-func (d *Daemon) finishCancellation() {
-	canceled := d.drain
-	d.drain = drainState{releaseDeadline: canceled.releaseDeadline, failure: canceled.failure}
-	d.directMounts()
-	if d.isRestartable {
-		d.publishFile(&d.drainFile, drainRecordSuffix, nil)
+func (r *drainer) finishCancellation() {
+	canceled := r.drainState
+	r.drainState = drainState{releaseDeadline: canceled.releaseDeadline, failure: canceled.failure}
+	r.directMounts()
+	if r.daemon.isRestartable {
+		r.daemon.publishFile(&r.recordFile, drainRecordSuffix, nil)
 	}
 	var err error
 	if canceled.releaseDeadline != 0 || canceled.failure != nil {
 		err = errStopping
-		d.startDrain()
+		r.startDrain()
 	}
 	for _, call := range canceled.calls {
 		call.finishEmpty(errDrainCanceled)
@@ -140,11 +150,12 @@ func (d *Daemon) finishCancellation() {
 }
 
 // runDrain runs outside the loop, and returns the reason for stopping.
-func (d *Daemon) runDrain(isShutdown bool) error {
-	if err := d.waitForReplay(d.checkDrainBeforeReplay); err != nil {
+func (r *drainer) runDrain(isShutdown bool) error {
+	d := r.daemon
+	if err := d.waitForReplay(r.checkDrainBeforeReplay); err != nil {
 		return err
 	}
-	if err := d.waitUntilDrained(isShutdown, d.runner.OfferVote); err != nil {
+	if err := r.waitUntilDrained(isShutdown, d.runner.OfferVote); err != nil {
 		return err
 	}
 	timeout := leaveTimeout + time.Duration(len(d.runner.GetLocalStatus().Nodes))*leaveTimePerMember
@@ -161,11 +172,11 @@ func (d *Daemon) runDrain(isShutdown bool) error {
 			time.Sleep(drainPollInterval)
 		}
 		err := d.runInline(func() {
-			mayWait := canFinish && d.now < d.drain.releaseDeadline+holderExitTimeout+leaveTimeout
-			isFinished = leaveError == nil || d.drain.releaseDeadline != 0 && !mayWait
+			mayWait := canFinish && d.now < r.releaseDeadline+holderExitTimeout+leaveTimeout
+			isFinished = leaveError == nil || r.releaseDeadline != 0 && !mayWait
 			if isFinished {
-				d.finishDrain(leaveError)
-				cause = cmp.Or(d.drain.failure, cause)
+				r.finishDrain(leaveError)
+				cause = cmp.Or(r.failure, cause)
 			}
 		})
 		if err != nil {
@@ -176,18 +187,19 @@ func (d *Daemon) runDrain(isShutdown bool) error {
 }
 
 // checkDrainBeforeReplay returns an error if a drain is to end although the replay is pending.
-func (d *Daemon) checkDrainBeforeReplay() error {
-	switch drain := &d.drain; {
-	case len(drain.cancelCalls) > 0:
+func (r *drainer) checkDrainBeforeReplay() error {
+	switch {
+	case len(r.cancelCalls) > 0:
 		return errDrainCanceled
-	case drain.releaseDeadline != 0 && d.hasJoinTimedOut(drain.releaseDeadline-d.config.DrainTimeout):
+	case r.releaseDeadline != 0 && r.daemon.hasJoinTimedOut(r.releaseDeadline-r.daemon.config.DrainTimeout):
 		return errors.New("stopped before joining, so the node will be fenced: clients of the previous daemon still run")
 	}
 	return nil
 }
 
 // waitUntilDrained runs outside the loop, and returns nil once the node is leaving.
-func (d *Daemon) waitUntilDrained(keepsVote bool, offerVote func()) error {
+func (r *drainer) waitUntilDrained(keepsVote bool, offerVote func()) error {
+	d := r.daemon
 	if keepsVote {
 		d.runner.Stop()
 	} else {
@@ -196,19 +208,19 @@ func (d *Daemon) waitUntilDrained(keepsVote bool, offerVote func()) error {
 	var offerTime time.Time
 	for mayLeave := keepsVote; ; {
 		var failure error
-		var drain drainState
-		if err := d.runInline(func() { failure = d.advanceDrain(mayLeave); drain = d.drain }); err != nil {
+		var state drainState
+		if err := d.runInline(func() { failure = r.advanceDrain(mayLeave); state = r.drainState }); err != nil {
 			return err
 		}
-		if failure != nil || drain.isLeaving {
+		if failure != nil || state.isLeaving {
 			return failure
 		}
-		if drain.releaseDeadline != 0 || drain.failure != nil { // The node leaves in any case.
+		if state.releaseDeadline != 0 || state.failure != nil { // The node leaves in any case.
 			d.runner.ForceDrain()
 		}
-		if mayLeave = keepsVote || drain.awaitsVote && d.canLeaveVoters(offerTime); mayLeave || !drain.awaitsVote {
+		if mayLeave = keepsVote || state.awaitsVote && r.canLeaveVoters(offerTime); mayLeave || !state.awaitsVote {
 			time.Sleep(drainPollInterval)
-		} else if keepsVote = drain.releaseDeadline != 0 || d.isClusterDrained(); keepsVote {
+		} else if keepsVote = state.releaseDeadline != 0 || r.isClusterDrained(); keepsVote {
 			d.runner.Stop()
 		} else {
 			offerTime = cmp.Or(offerTime, time.Now())
@@ -219,49 +231,49 @@ func (d *Daemon) waitUntilDrained(keepsVote bool, offerVote func()) error {
 }
 
 // advanceDrain sets isLeaving once the node is drained and mayLeave holds. An error ends the drain without leaving.
-func (d *Daemon) advanceDrain(mayLeave bool) error {
-	drain := &d.drain
-	drain.awaitsVote = false
-	if len(drain.cancelCalls) > 0 {
+func (r *drainer) advanceDrain(mayLeave bool) error {
+	d := r.daemon
+	r.awaitsVote = false
+	if len(r.cancelCalls) > 0 {
 		return errDrainCanceled
 	}
 	if d.engine == nil {
-		drain.isLeaving = true
+		r.isLeaving = true
 		return nil
 	}
-	isShutdown := drain.releaseDeadline != 0
-	isOverdue := isShutdown && d.now >= drain.releaseDeadline
+	isShutdown := r.releaseDeadline != 0
+	isOverdue := isShutdown && d.now >= r.releaseDeadline
 	if isOverdue {
-		d.disconnectSessions()
+		r.disconnectSessions()
 	}
-	hasMounts := d.directMounts() && !isOverdue
+	hasMounts := r.directMounts() && !isOverdue
 	if holders := d.listHolders(); len(holders) > 0 || hasMounts {
-		if isShutdown && d.now >= drain.releaseDeadline+holderExitTimeout {
+		if isShutdown && d.now >= r.releaseDeadline+holderExitTimeout {
 			return fmt.Errorf("stopped without leaving, so the node will be fenced: processes %v still hold locks after drain_timeout %v",
 				holders, d.config.DrainTimeout)
 		}
-		drain.progressTime = d.now
+		r.progressTime = d.now
 		return nil
 	}
 
 	statistics := d.engine.GetStatistics()
-	if statistics.MasteredGroups < drain.groupCount || drain.groupCount == 0 && statistics.MasteredGroups > 0 {
-		drain.groupCount, drain.progressTime = statistics.MasteredGroups, d.now
+	if statistics.MasteredGroups < r.groupCount || r.groupCount == 0 && statistics.MasteredGroups > 0 {
+		r.groupCount, r.progressTime = statistics.MasteredGroups, d.now
 	}
 	hasSuccessor := slices.ContainsFunc(d.view.Members, func(member view.Member) bool {
 		return !member.Draining && member.Node != d.getNode()
 	})
 	awaitsStalls := isShutdown && !isOverdue && d.arePeersConnected()
 	if awaitsStalls {
-		d.discountStalls()
+		r.discountStalls()
 	}
-	drain.pollTime = d.now
+	r.pollTime = d.now
 	hasWaiters := statistics.PendingRequests > 0 && !isOverdue
-	hasTimedOut := d.now-drain.progressTime >= handoverTimeout
+	hasTimedOut := d.now-r.progressTime >= handoverTimeout
 	isStuck := isShutdown && (statistics.Suspended && (hasTimedOut || !awaitsStalls) || !hasWaiters && hasTimedOut)
 	if d.engine.IsDrained() || isStuck || !hasSuccessor && !hasWaiters {
-		if drain.awaitsVote = !mayLeave; mayLeave {
-			drain.isLeaving, d.leaseDeadline = true, 0
+		if r.awaitsVote = !mayLeave; mayLeave {
+			r.isLeaving, d.leaseDeadline = true, 0
 			d.engine.SetLease(0)
 		}
 	}
@@ -269,10 +281,11 @@ func (d *Daemon) advanceDrain(mayLeave bool) error {
 }
 
 // discountStalls keeps a stall of this node or of another from counting toward handoverTimeout.
-func (d *Daemon) discountStalls() {
-	if drain := &d.drain; d.now-drain.progressTime >= handoverProbeDelay {
-		if d.engine.ProbePeers(); len(d.listSilentNodes(false, nil)) > 0 || d.now-drain.pollTime >= handoverProbeDelay {
-			drain.progressTime = d.now - handoverProbeDelay
+func (r *drainer) discountStalls() {
+	d := r.daemon
+	if d.now-r.progressTime >= handoverProbeDelay {
+		if d.engine.ProbePeers(); len(d.listSilentNodes(false, nil)) > 0 || d.now-r.pollTime >= handoverProbeDelay {
+			r.progressTime = d.now - handoverProbeDelay
 		}
 	}
 }
@@ -297,8 +310,8 @@ func (d *Daemon) listHolders() (pids []int32) {
 // A mount needs its sessions to write its dirty pages, and mount_orphan.go ends them.
 // A holder's connection that outlives its process stays open: a descendant has
 // inherited it, and only its close shows that the descendant has exited.
-func (d *Daemon) disconnectSessions() {
-	for client := range d.clients {
+func (r *drainer) disconnectSessions() {
+	for client := range r.daemon.clients {
 		if !client.hasSession || client.mount != nil {
 			continue
 		}
@@ -313,11 +326,11 @@ func (d *Daemon) disconnectSessions() {
 
 // finishDrain answers the operators and closes the clients, which hold no
 // locks, so that the registry keeps no record of them.
-func (d *Daemon) finishDrain(leaveError error) {
-	for _, call := range d.drain.calls {
+func (r *drainer) finishDrain(leaveError error) {
+	for _, call := range r.calls {
 		call.finishEmpty(leaveError)
 	}
-	for client := range d.clients {
+	for client := range r.daemon.clients {
 		client.disconnectForStop(errStopping)
 		client.close()
 	}

@@ -9,33 +9,35 @@ import (
 const drainRecordSuffix = ".drain"
 
 // startLastingDrain starts a drain that a successor continues.
-func (d *Daemon) startLastingDrain() {
+func (r *drainer) startLastingDrain() {
+	d := r.daemon
 	if d.isRestartable {
-		d.publishFile(&d.drainFile, drainRecordSuffix, strconv.AppendUint(nil, d.incarnation, 10))
+		d.publishFile(&r.recordFile, drainRecordSuffix, strconv.AppendUint(nil, d.incarnation, 10))
 	}
-	d.startDrain()
+	r.startDrain()
 }
 
 // continuePreviousDrain follows the replay.
-func (d *Daemon) continuePreviousDrain() {
-	if d.replay.predecessor == d.drainedIncarnation {
-		d.startLastingDrain()
+func (r *drainer) continuePreviousDrain() {
+	if r.daemon.replay.predecessor == r.drainedIncarnation {
+		r.startLastingDrain()
 	}
 }
 
 // cancelPreviousDrain reports whether continuePreviousDrain might still have started a drain.
-func (d *Daemon) cancelPreviousDrain() bool {
-	isPending := d.replay.phase == replayUndecided || d.replay.isActive() && d.replay.predecessor == d.drainedIncarnation
-	if d.drainedIncarnation == 0 || !isPending {
+func (r *drainer) cancelPreviousDrain() bool {
+	d := r.daemon
+	isPending := d.replay.phase == replayUndecided || d.replay.isActive() && d.replay.predecessor == r.drainedIncarnation
+	if r.drainedIncarnation == 0 || !isPending {
 		return false
 	}
-	d.drainedIncarnation = 0
-	d.publishFile(&d.drainFile, drainRecordSuffix, nil)
+	r.drainedIncarnation = 0
+	d.publishFile(&r.recordFile, drainRecordSuffix, nil)
 	return true
 }
 
-// readDrainRecord precedes the start of the loop.
-func (d *Daemon) readDrainRecord() {
-	content, _ := os.ReadFile(d.config.Socket.Path + drainRecordSuffix)
-	d.drainedIncarnation, _ = strconv.ParseUint(string(content), 10, 64) // Zero is no incarnation.
+// readRecord precedes the start of the loop.
+func (r *drainer) readRecord() {
+	content, _ := os.ReadFile(r.daemon.config.Socket.Path + drainRecordSuffix)
+	r.drainedIncarnation, _ = strconv.ParseUint(string(content), 10, 64) // Zero is no incarnation.
 }

@@ -14,7 +14,8 @@ import (
 
 // canLeaveVoters reports whether the member has no vote, or need not keep it. A coordinator of release 23c630f ignores
 // the offer that was made at offerTime, and takes a vote only from a member that asks to leave.
-func (d *Daemon) canLeaveVoters(offerTime time.Time) bool {
+func (r *drainer) canLeaveVoters(offerTime time.Time) bool {
+	d := r.daemon
 	status := d.runner.GetLocalStatus()
 	isOfferIgnored := !offerTime.IsZero() && time.Since(offerTime) >= 2*d.config.FailureTimeout
 	return !status.IsVoter || isOfferIgnored && areOtherVotersActive(&status.ClusterStatus, d.getNode()) && d.waitForRenewal()
@@ -32,14 +33,15 @@ func areOtherVotersActive(status *wire.ClusterStatus, node uint32) bool {
 }
 
 // isClusterDrained reports whether every other member is a drained voter. It runs outside the loop.
-func (d *Daemon) isClusterDrained() bool {
-	nodes := d.runner.GetLocalStatus().Nodes
+func (r *drainer) isClusterDrained() bool {
+	nodes := r.daemon.runner.GetLocalStatus().Nodes
 	return !slices.ContainsFunc(nodes, func(node wire.NodeStatus) bool { return !node.IsVoter || node.State != wire.NodeDraining }) &&
-		!slices.ContainsFunc(nodes, d.mayHaveJobs)
+		!slices.ContainsFunc(nodes, r.mayHaveJobs)
 }
 
 // mayHaveJobs reports false for this node, and for one that answers that it has no lock or request.
-func (d *Daemon) mayHaveJobs(node wire.NodeStatus) bool {
+func (r *drainer) mayHaveJobs(node wire.NodeStatus) bool {
+	d := r.daemon
 	if node.Node == d.getNode() {
 		return false
 	}

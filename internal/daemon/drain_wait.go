@@ -12,12 +12,13 @@ const maxDrainWaitCount = 16
 
 // directMounts tells the mounts the state of the drain, and reports whether one runs. They stop together and after all
 // other holders and waiters, since any running job may still need any of them.
-func (d *Daemon) directMounts() (isAnyRunning bool) {
-	directive := mountlink.Directive{IsDraining: d.drain.isDraining, MayStop: d.drain.isDraining}
-	if directive.IsDraining && d.drain.releaseDeadline == 0 {
+func (r *drainer) directMounts() (isAnyRunning bool) {
+	d := r.daemon
+	directive := mountlink.Directive{IsDraining: r.isDraining, MayStop: r.isDraining}
+	if directive.IsDraining && r.releaseDeadline == 0 {
 		directive.MinIdleTime = mountlink.MinIdleTime
 	}
-	directive.MustStop = d.drain.releaseDeadline != 0 && d.now >= d.drain.releaseDeadline
+	directive.MustStop = r.releaseDeadline != 0 && d.now >= r.releaseDeadline
 	for client := range d.clients {
 		if client.isJobHolder() || client.mount == nil && client.hasLockState() {
 			directive.MayStop = false
@@ -35,15 +36,16 @@ func (d *Daemon) directMounts() (isAnyRunning bool) {
 	return isAnyRunning
 }
 
-// describeDrainWaits returns what a drain waits for, as text for an operator.
-func (d *Daemon) describeDrainWaits() (waits []string) {
-	if !d.drain.isDraining || d.engine == nil {
+// describeWaits returns what a drain waits for, as text for an operator.
+func (r *drainer) describeWaits() (waits []string) {
+	d := r.daemon
+	if !r.isDraining || d.engine == nil {
 		return nil
 	}
-	if d.drain.isLeaving {
+	if r.isLeaving {
 		return []string{"the coordinator, which must remove the node"}
 	}
-	if d.drain.awaitsVote {
+	if r.awaitsVote {
 		return []string{"a node that can take over its vote, or the end of all other members' drains"}
 	}
 	for m := range d.mounts {

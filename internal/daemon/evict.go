@@ -90,10 +90,8 @@ func (d *Daemon) sendRemoteEviction(ctx context.Context, member *view.Member, ev
 	defer cancel()
 	conn, err := d.transport.Dial(dialContext, member.Address, transport.ChannelAdmin)
 	if err == nil {
-		defer conn.Close()
-		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-		_, err = conn.Write([]byte{evictQuery})
-		err = cmp.Or(err, json.NewEncoder(conn).Encode(eviction), json.NewDecoder(io.LimitReader(conn, maxStatusAnswerLength)).Decode(&answer))
+		defer closeWithContext(ctx, conn)()
+		err = cmp.Or(sendQuery(conn, evictQuery, eviction), json.NewDecoder(io.LimitReader(conn, maxStatusAnswerLength)).Decode(&answer))
 	}
 	if err != nil {
 		return answer.Eviction, fmt.Errorf("node %d has not answered (%w): repeat the command if its daemon restarts; "+

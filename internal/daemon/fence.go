@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
@@ -33,7 +32,9 @@ const (
 	bootIDPath           = "/proc/sys/kernel/random/boot_id"
 )
 
-type fencingState struct {
+// fencer unfences the node, checks that it can be fenced, and requests fences (fence_request.go).
+type fencer struct {
+	daemon *Daemon
 	// config is the node's prepared configuration.
 	config fence.Config
 	// isFenced is set until the node may serve clients.
@@ -56,59 +57,63 @@ type fencingState struct {
 	ownFenceCalls []adminCall
 }
 
-func (s *fencingState) getBootHistory() fence.BootHistory {
-	return fence.BootHistory{MayHaveDirtyPages: s.hasPredecessor || len(s.replaceable) > 0, HasUnfenced: s.hasPredecessor}
+func (f *fencer) getBootHistory() fence.BootHistory {
+	return fence.BootHistory{MayHaveDirtyPages: f.hasPredecessor || len(f.replaceable) > 0, HasUnfenced: f.hasPredecessor}
 }
 
-// prepareFencing returns an error if the node could not be fenced or unfenced.
-func (d *Daemon) prepareFencing() (err error) {
-	d.fencing.admitted = make(chan struct{})
-	d.fencing.needsPowerCheck = d.expectsResumptions() // A device may take longer than the clients can wait.
+// prepareConfig returns an error if the node could not be fenced or unfenced.
+func (f *fencer) prepareConfig() (err error) {
+	d := f.daemon
+	f.admitted = make(chan struct{})
+	f.needsPowerCheck = d.expectsResumptions() // A device may take longer than the clients can wait.
 	ctx := d.ctx
-	if d.fencing.needsPowerCheck { // So may a password's store.
+	if f.needsPowerCheck { // So may a password's store.
 		ctx = fence.WithoutPasswordCheck(ctx)
 	}
-	d.fencing.config, err = fence.Prepare(ctx, d.config.Fence.GetConfig(), d.config.GetFenceTarget())
-	if err == nil && !d.fencing.needsPowerCheck {
-		err = d.checkOwnPower(d.fencing.config)
+	f.config, err = fence.Prepare(ctx, d.config.Fence.GetConfig(), d.config.GetFenceTarget())
+	if err == nil && !f.needsPowerCheck {
+		err = f.checkOwnPower(f.config)
 	}
-	if err != nil || !d.fencing.config.NeedsUnfencing() {
+	if err != nil || !f.config.NeedsUnfencing() {
 		return err
 	}
-	d.fencing.isFenced.Store(true)
-	d.fencing.replaceable = d.registry.ListReplaceableIncarnations()
-	if err := d.readUnfenceRecord(); err != nil {
+	f.isFenced.Store(true)
+	f.replaceable = d.registry.ListReplaceableIncarnations()
+	if err := f.readUnfenceRecord(); err != nil {
 		return fmt.Errorf("cannot unfence this node: %w", err)
 	}
 	if d.expectsResumptions() {
 		return nil
 	}
-	if err := d.checkPredecessorStopped(); err != nil {
+	if err := f.checkPredecessorStopped(); err != nil {
 		return fmt.Errorf("cannot unfence this node: %w", err)
 	}
-	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.getBootHistory())
+	return fence.Unfence(d.ctx, f.config, d.config.GetFenceTarget(), f.getBootHistory())
 }
 
-func (d *Daemon) checkOwnPower(config fence.Config) error {
+func (f *fencer) checkOwnPower(config fence.Config) error {
+	d := f.daemon
 	return fence.CheckOwnPower(d.ctx, config, d.config.GetFenceTarget(), d.logger)
 }
 
 // checkPowerAfterStart drains the node if its fence would be false. Unlike Shutdown, a drain never needs that fence.
-func (d *Daemon) checkPowerAfterStart() {
-	config := d.fencing.config
+func (f *fencer) checkPowerAfterStart() {
+	d := f.daemon
+	config := f.config
 	config.Devices = slices.Clone(config.Devices) // Membership reads the original.
-	if err := d.checkOwnPower(config); err != nil {
+	if err := f.checkOwnPower(config); err != nil {
 		d.logger.Error("draining, because the node cannot be fenced", "error", err)
 		d.runner.DisableFence()
 		d.post(func() {
 			d.drain.failure = err
-			d.startDrain()
+			d.drain.startDrain()
 		})
 	}
 }
 
 // checkPasswordsAfterStart only logs a failure: it may be brief, and the script that fences this node runs on another.
-func (d *Daemon) checkPasswordsAfterStart() {
+func (f *fencer) checkPasswordsAfterStart() {
+	d := f.daemon
 	select {
 	case <-d.ctx.Done():
 		return
@@ -119,40 +124,33 @@ func (d *Daemon) checkPasswordsAfterStart() {
 	}
 }
 
-// expectsResumptions reports whether the daemon may become the successor of one whose clients still run.
-func (d *Daemon) expectsResumptions() bool {
-	replaceable := d.registry.ListReplaceableIncarnations()
-	return d.isRestartable && slices.ContainsFunc(d.registry.ListInheritedSessions(), func(session registry.Session) bool {
-		return slices.Contains(replaceable, session.Incarnation)
-	})
-}
-
 // isUnfencedSuccessor reports whether the daemon is a successor, and no client of a fenced incarnation may run.
 // The caller holds the mutex.
-func (d *Daemon) isUnfencedSuccessor() bool {
-	return d.replay.predecessor != 0 && !d.replay.hasObsoleteClients && (!d.fencing.hasPredecessor ||
-		slices.Contains(d.fencing.replaceable, d.fencing.unfencedIncarnation))
+func (f *fencer) isUnfencedSuccessor() bool {
+	return f.daemon.replay.predecessor != 0 && !f.daemon.replay.hasObsoleteClients && (!f.hasPredecessor ||
+		slices.Contains(f.replaceable, f.unfencedIncarnation))
 }
 
-func (d *Daemon) readUnfenceRecord() error {
+func (f *fencer) readUnfenceRecord() error {
 	bootID, err := os.ReadFile(bootIDPath)
 	if err != nil {
 		return err
 	}
-	d.fencing.bootID = string(bootID)
-	record, err := os.ReadFile(d.config.Socket.Path + unfenceRecordSuffix)
+	f.bootID = string(bootID)
+	record, err := os.ReadFile(f.daemon.config.Socket.Path + unfenceRecordSuffix)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	var text string
-	if text, d.fencing.hasPredecessor = strings.CutPrefix(string(record), d.fencing.bootID); d.fencing.hasPredecessor {
-		d.fencing.unfencedIncarnation, _ = strconv.ParseUint(text, 10, 64) // Zero is no incarnation.
+	if text, f.hasPredecessor = strings.CutPrefix(string(record), f.bootID); f.hasPredecessor {
+		f.unfencedIncarnation, _ = strconv.ParseUint(text, 10, 64) // Zero is no incarnation.
 	}
 	return nil
 }
 
 // checkPredecessorStopped returns an error if a client of an earlier incarnation may still run.
-func (d *Daemon) checkPredecessorStopped() error {
+func (f *fencer) checkPredecessorStopped() error {
+	d := f.daemon
 	if inherited := d.registry.ListInheritedClients(); len(inherited) > 0 {
 		var pids []int32
 		for _, process := range inherited {
@@ -160,61 +158,63 @@ func (d *Daemon) checkPredecessorStopped() error {
 		}
 		return fmt.Errorf("processes %v are clients of the previous daemon: end them, or reboot", pids)
 	}
-	if d.fencing.hasPredecessor && !slices.Contains(d.registry.ListStoppedIncarnations(), d.fencing.unfencedIncarnation) {
+	if f.hasPredecessor && !slices.Contains(d.registry.ListStoppedIncarnations(), f.unfencedIncarnation) {
 		return errors.New("the data directory does not show that the previous daemon's clients have exited: reboot")
 	}
 	return d.checkExitedMounts()
 }
 
-// startFencing starts the second unfencing and the checks of the devices.
-func (d *Daemon) startFencing() {
-	if d.fencing.isFenced.Load() {
-		d.goroutines.Go(d.unfenceAfterAdmission)
+// startTasks starts the second unfencing and the checks of the devices.
+func (f *fencer) startTasks() {
+	d := f.daemon
+	if f.isFenced.Load() {
+		d.goroutines.Go(f.unfenceAfterAdmission)
 	}
-	if d.fencing.needsPowerCheck {
-		d.goroutines.Go(d.checkPowerAfterStart)
-		d.goroutines.Go(d.checkPasswordsAfterStart)
+	if f.needsPowerCheck {
+		d.goroutines.Go(f.checkPowerAfterStart)
+		d.goroutines.Go(f.checkPasswordsAfterStart)
 	}
 	if interval := d.config.Fence.StatusInterval; interval > 0 {
-		d.goroutines.Go(func() { d.fencing.monitor.Run(d.ctx, interval, d.runner.ListFenceMembers, d.logger) })
+		d.goroutines.Go(func() { f.monitor.Run(d.ctx, interval, d.runner.ListFenceMembers, d.logger) })
 	}
 }
 
 // mayServeClients reports whether the node has been unfenced, or may serve replays. The caller holds the mutex, and the node a lease.
-func (d *Daemon) mayServeClients() bool {
-	if !d.fencing.isAdmitted {
-		d.fencing.isAdmitted = true
-		close(d.fencing.admitted)
+func (f *fencer) mayServeClients() bool {
+	if !f.isAdmitted {
+		f.isAdmitted = true
+		close(f.admitted)
 	}
-	return !d.fencing.isFenced.Load() || d.isUnfencedSuccessor()
+	return !f.isFenced.Load() || f.isUnfencedSuccessor()
 }
 
-func (d *Daemon) unfenceAfterAdmission() {
+func (f *fencer) unfenceAfterAdmission() {
+	d := f.daemon
 	select {
 	case <-d.ctx.Done():
 		return
-	case <-d.fencing.admitted:
+	case <-f.admitted:
 	}
 	d.mutex.Lock()
-	isSuccessor := d.isUnfencedSuccessor()
+	isSuccessor := f.isUnfencedSuccessor()
 	d.mutex.Unlock()
-	if err := d.checkPredecessorStopped(); err != nil && !isSuccessor {
+	if err := f.checkPredecessorStopped(); err != nil && !isSuccessor {
 		d.post(func() {
 			d.drain.failure = fmt.Errorf("cannot unfence this node: %w", err)
 			if d.replay.isActive() { // It would never end.
 				d.stop(d.drain.failure)
 			}
-			d.startShutdown()
+			d.drain.startShutdown()
 		})
 		return
 	}
 	for startTime := time.Now(); ; {
-		err := d.unfenceAsMember(isSuccessor)
+		err := f.unfenceAsMember(isSuccessor)
 		if err == nil {
 			d.logger.Info("unfenced")
-			d.fencing.isFenced.Store(false)
+			f.isFenced.Store(false)
 			d.post(func() {
-				d.fencing.refusal = nil
+				f.refusal = nil
 				d.startServing()
 				d.finishUnfencedReplay()
 			})
@@ -223,7 +223,7 @@ func (d *Daemon) unfenceAfterAdmission() {
 		d.logger.Error("cannot unfence this node; it grants no lock", "error", err)
 		if isSuccessor && time.Since(startTime) >= d.config.FailureTimeout { // Releases and a further restart must not wait.
 			d.post(func() {
-				d.fencing.refusal = fmt.Errorf("node %d cannot be unfenced, as its log shows", d.getNode())
+				f.refusal = fmt.Errorf("node %d cannot be unfenced, as its log shows", d.getNode())
 				d.finishUnfencedReplay()
 			})
 		}
@@ -235,22 +235,23 @@ func (d *Daemon) unfenceAfterAdmission() {
 	}
 }
 
-func (d *Daemon) unfenceAsMember(isSuccessor bool) error {
-	record := fmt.Append(nil, d.fencing.bootID, d.incarnation)
+func (f *fencer) unfenceAsMember(isSuccessor bool) error {
+	d := f.daemon
+	record := fmt.Append(nil, f.bootID, d.incarnation)
 	if err := os.WriteFile(d.config.Socket.Path+unfenceRecordSuffix, record, 0o600); err != nil {
 		return err
 	}
 	if isSuccessor {
 		ctx := fence.WithStallTimeout(d.ctx, d.config.FailureTimeout/renewalTimeoutDivisor)
-		return fence.RestoreAccess(ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.getBootHistory(), d.waitForRenewal)
+		return fence.RestoreAccess(ctx, f.config, d.config.GetFenceTarget(), f.getBootHistory(), d.waitForRenewal)
 	}
-	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.getBootHistory())
+	return fence.Unfence(d.ctx, f.config, d.config.GetFenceTarget(), f.getBootHistory())
 }
 
-func (d *Daemon) writeFenceMetrics(w metricWriter) {
+func (f *fencer) writeMetrics(w metricWriter) {
 	const name = "loftlock_fence_device_up"
 	w.writeFamily(name, "gauge", "On the coordinator, 1 if a member's fence device passed its latest check.", "", nil)
-	for _, status := range d.fencing.monitor.ListStatuses() {
+	for _, status := range f.monitor.ListStatuses() {
 		fmt.Fprintf(w, "%s{node=\"%d\",device=\"%d\"} %v\n",
 			name, status.Node, status.DeviceNumber, convertBool(status.IsUp))
 	}

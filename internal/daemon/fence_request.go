@@ -31,12 +31,13 @@ func appendFenceReason(cause, reason string) string {
 // requestOwnFence asks the coordinator to declare this node dead for reason, and to fence it. It does not block.
 // The daemon stops once the death is committed. If the coordinator refuses, or does not answer
 // within coordinatorTimeout, the loop calls handleFailure.
-func (d *Daemon) requestOwnFence(reason string, handleFailure func(error)) {
-	d.submitOwnFence("it has requested its own fence", reason, handleFailure)
+func (f *fencer) requestOwnFence(reason string, handleFailure func(error)) {
+	f.submitOwnFence("it has requested its own fence", reason, handleFailure)
 }
 
 // submitOwnFence is requestOwnFence with the start of the cause of death.
-func (d *Daemon) submitOwnFence(cause, reason string, handleFailure func(error)) {
+func (f *fencer) submitOwnFence(cause, reason string, handleFailure func(error)) {
+	d := f.daemon
 	cause = appendFenceReason(cause, reason)
 	d.logger.Error("requesting this node's fence", "reason", cause)
 	submitRequest := func(ctx context.Context) (any, error) {
@@ -54,13 +55,14 @@ func (d *Daemon) submitOwnFence(cause, reason string, handleFailure func(error))
 }
 
 // requireOwnFence is requestOwnFence, and stops the daemon if the request fails.
-func (d *Daemon) requireOwnFence(reason string) {
-	d.requestOwnFence(reason, func(err error) {
-		d.stop(fmt.Errorf("%s, and the request for a fence failed: %w", reason, err))
+func (f *fencer) requireOwnFence(reason string) {
+	f.requestOwnFence(reason, func(err error) {
+		f.daemon.stop(fmt.Errorf("%s, and the request for a fence failed: %w", reason, err))
 	})
 }
 
-func (d *Daemon) fenceNode(call adminCall, request *wire.AdminRequest) {
+func (f *fencer) fenceNode(call adminCall, request *wire.AdminRequest) {
+	d := f.daemon
 	cause := fmt.Sprintf("%s%d has requested its fence", membership.OperatorCausePrefix, d.getNode())
 	if request.Node != d.getNode() {
 		call.client.hasRequestedFence = true
@@ -70,9 +72,9 @@ func (d *Daemon) fenceNode(call adminCall, request *wire.AdminRequest) {
 		})
 		return
 	}
-	calls := &d.fencing.ownFenceCalls
+	calls := &f.ownFenceCalls
 	*calls = append(*calls, call)
-	d.submitOwnFence(cause, request.Reason, func(err error) {
+	f.submitOwnFence(cause, request.Reason, func(err error) {
 		if index := slices.Index(*calls, call); index >= 0 {
 			*calls = slices.Delete(*calls, index, index+1)
 			call.finishEmpty(err)
@@ -81,12 +83,13 @@ func (d *Daemon) fenceNode(call adminCall, request *wire.AdminRequest) {
 }
 
 // handleOwnDeath stops the daemon, after it has answered the operators who requested that.
-func (d *Daemon) handleOwnDeath(death error) {
+func (f *fencer) handleOwnDeath(death error) {
+	d := f.daemon
 	d.post(func() {
-		for _, call := range d.fencing.ownFenceCalls {
+		for _, call := range f.ownFenceCalls {
 			call.finish(codec.EncodeJSON(&wire.FenceTarget{Incarnation: d.incarnation}), nil)
 		}
-		d.fencing.ownFenceCalls = nil
+		f.ownFenceCalls = nil
 	})
 	d.stop(death)
 }

@@ -33,7 +33,7 @@ func TestClientsWaitForUnfencingAndMetricFollowsDevice(t *testing.T) {
 		t.Helper()
 		waitUntil(t, "the device's metric is "+value, func() bool {
 			var text strings.Builder
-			node.writeFenceMetrics(metricWriter{&text})
+			node.fencing.writeMetrics(metricWriter{&text})
 			return strings.Contains(text.String(), `loftlock_fence_device_up{node="1",device="1"} `+value)
 		})
 	}

@@ -144,7 +144,7 @@ func (c *client) submitRequest(request *wire.Request) {
 	c.trackRequest(request)
 	if request.Type == wire.RequestLock || request.Type == wire.RequestConvert {
 		request.Flags |= wire.FlagReportQueued // A request that waits for a holder is no longer in flight.
-		c.daemon.reportActivity(request.Flags)
+		c.daemon.demotion.reportActivity(request.Flags)
 		c.idleFlag.Clear()
 	}
 	c.daemon.engine.HandleRequest(c.session, request)

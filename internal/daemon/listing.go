@@ -23,12 +23,18 @@ const maxRunningListingCount = 2
 
 var errReplaying = errors.New("its daemon has restarted, and its clients have yet to replay their locks")
 
-// listingSlots holds a semaphore for each level of a listing. With one, two nodes could each wait for the other's lower level.
-type listingSlots struct{ scans, relays, merges chan struct{} }
+// lister answers the listings of the node's clients and of other nodes, and finds the blockers of waiters (blockers.go).
+type lister struct {
+	daemon *Daemon
+	// Each level of a listing has its own semaphore. With one, two nodes could each wait for the other's lower level.
+	scanSlots, relaySlots, mergeSlots chan struct{}
+	// nameQuota is guarded by Daemon.mutex.
+	nameQuota nameQuota
+}
 
-func newListingSlots() listingSlots {
+func newLister(daemon *Daemon) lister {
 	makeSlots := func() chan struct{} { return make(chan struct{}, maxRunningListingCount) }
-	return listingSlots{makeSlots(), makeSlots(), makeSlots()}
+	return lister{daemon: daemon, scanSlots: makeSlots(), relaySlots: makeSlots(), mergeSlots: makeSlots()}
 }
 
 // lockScan is the listing of this node's locks. It runs in the loop, one step in each iteration.
@@ -68,18 +74,18 @@ func (s *lockScan) runStep(ctx context.Context) {
 }
 
 // scanLocks runs outside the loop. It calls consume with the sorted result, unless ctx ends first.
-func (d *Daemon) scanLocks(
+func (l *lister) scanLocks(
 	ctx context.Context, filter *wire.LockFilter, consume func(matchCount int, locks []*wire.ListedLock),
 ) error {
 	select {
-	case d.listingSlots.scans <- struct{}{}:
-		defer func() { <-d.listingSlots.scans }()
+	case l.scanSlots <- struct{}{}:
+		defer func() { <-l.scanSlots }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	scan := &lockScan{daemon: d, filter: filter, done: make(chan struct{})}
+	scan := &lockScan{daemon: l.daemon, filter: filter, done: make(chan struct{})}
 	scan.limit = filter.Limit
-	d.post(func() { scan.runStep(ctx) })
+	l.daemon.post(func() { scan.runStep(ctx) })
 	select {
 	case <-scan.done:
 		if scan.err == nil {
@@ -140,13 +146,14 @@ func (m *lockMerge) addFailure(ctx context.Context, err error, members ...view.M
 }
 
 // requestListing answers call with the locks of request.Node, or of all members if that is zero.
-func (d *Daemon) requestListing(call adminCall, request *wire.AdminRequest) {
+func (l *lister) requestListing(call adminCall, request *wire.AdminRequest) {
+	d := l.daemon
 	filter := cmp.Or(request.Filter, &wire.LockFilter{})
 	if err := filter.Check(); err != nil {
 		call.fail(wire.StatusInvalid, err)
 		return
 	}
-	if !d.restrictFilter(call, filter) {
+	if !l.restrictFilter(call, filter) {
 		return
 	}
 	filter.Limit = cmp.Or(filter.Limit, wire.DefaultListedCount)
@@ -160,10 +167,10 @@ func (d *Daemon) requestListing(call adminCall, request *wire.AdminRequest) {
 	}
 	roots, viewer := call.client.listLiteralRoots(filter), call.client.getViewer()
 	call.finishAsync(func(ctx context.Context) (any, error) {
-		listing, err := d.collectListing(ctx, members, filter)
+		listing, err := l.collectListing(ctx, members, filter)
 		if err == nil && filter.NeedsBlockers {
-			if d.addBlockers(ctx, listing.Locks); filter.ViewerID == nil {
-				d.addPathsOfBlockers(ctx, listing.Locks)
+			if l.addBlockers(ctx, listing.Locks); filter.ViewerID == nil {
+				l.addPathsOfBlockers(ctx, listing.Locks)
 			}
 		}
 		if err == nil {
@@ -174,20 +181,20 @@ func (d *Daemon) requestListing(call adminCall, request *wire.AdminRequest) {
 	})
 }
 
-func (d *Daemon) collectListing(
+func (l *lister) collectListing(
 	ctx context.Context, members []view.Member, filter *wire.LockFilter,
 ) (*wire.LockListing, error) {
 	select {
-	case d.listingSlots.merges <- struct{}{}:
-		defer func() { <-d.listingSlots.merges }()
+	case l.mergeSlots <- struct{}{}:
+		defer func() { <-l.mergeSlots }()
 	case <-ctx.Done():
 		return nil, errors.New("the daemon is busy with other listings: try again")
 	}
 	merge := &lockMerge{selection: lockSelection{limit: filter.Limit}}
-	if parts := divideAmongRelays(members, d.getNode(), maxQueriedCount); parts != nil {
-		d.mergeRelayedLocks(ctx, merge, parts, filter)
+	if parts := divideAmongRelays(members, l.daemon.getNode(), maxQueriedCount); parts != nil {
+		l.mergeRelayedLocks(ctx, merge, parts, filter)
 	} else {
-		d.mergeLocks(ctx, merge, members, filter)
+		l.mergeLocks(ctx, merge, members, filter)
 	}
 	slices.SortStableFunc(merge.silentNodes, func(first, second wire.SilentNode) int {
 		return cmp.Compare(first.Node, second.Node)
@@ -199,25 +206,25 @@ func (d *Daemon) collectListing(
 }
 
 // mergeLocks asks each of members for its own locks.
-func (d *Daemon) mergeLocks(ctx context.Context, merge *lockMerge, members []view.Member, filter *wire.LockFilter) {
+func (l *lister) mergeLocks(ctx context.Context, merge *lockMerge, members []view.Member, filter *wire.LockFilter) {
 	forEachConcurrently(len(members), func(index int) {
-		if err := d.mergeMemberLocks(ctx, merge, &members[index], filter); err != nil {
+		if err := l.mergeMemberLocks(ctx, merge, &members[index], filter); err != nil {
 			merge.addFailure(ctx, err, members[index])
 		}
 	})
 }
 
-func (d *Daemon) mergeMemberLocks(
+func (l *lister) mergeMemberLocks(
 	ctx context.Context, merge *lockMerge, member *view.Member, filter *wire.LockFilter,
 ) error {
-	if member.Node != d.getNode() {
+	if member.Node != l.daemon.getNode() {
 		if isSilentWorker(*member) {
 			return errWorkerSilent
 		}
-		_, err := d.mergeRemoteLocks(ctx, merge, member, remoteListing{Incarnation: member.Incarnation, Filter: *filter})
+		_, err := l.mergeRemoteLocks(ctx, merge, member, remoteListing{Incarnation: member.Incarnation, Filter: *filter})
 		return err
 	}
-	return d.scanLocks(ctx, filter, func(matchCount int, locks []*wire.ListedLock) {
+	return l.scanLocks(ctx, filter, func(matchCount int, locks []*wire.ListedLock) {
 		merge.addMatches(matchCount)
 		for _, lock := range locks {
 			merge.addLock(member, lock)

@@ -41,33 +41,33 @@ func divideAmongRelays(members []view.Member, self uint32, maxDirectCount int) (
 }
 
 // mergeRelayedLocks asks the relay of each part, or the part's members if the relay gives no answer.
-func (d *Daemon) mergeRelayedLocks(ctx context.Context, merge *lockMerge, parts []relayPart, filter *wire.LockFilter) {
+func (l *lister) mergeRelayedLocks(ctx context.Context, merge *lockMerge, parts []relayPart, filter *wire.LockFilter) {
 	unanswered := make([][]view.Member, len(parts))
 	forEachConcurrently(len(parts), func(index int) {
 		part := &parts[index]
 		request := remoteListing{Incarnation: part.relay.Incarnation, Filter: *filter, Members: part.members}
-		if hasMerged, err := d.mergeRemoteLocks(ctx, merge, &part.relay, request); !hasMerged {
+		if hasMerged, err := l.mergeRemoteLocks(ctx, merge, &part.relay, request); !hasMerged {
 			unanswered[index] = part.members
 		} else if err != nil {
 			merge.addFailure(ctx, err, part.members...)
 		}
 	})
-	d.mergeLocks(ctx, merge, slices.Concat(unanswered...), filter)
+	l.mergeLocks(ctx, merge, slices.Concat(unanswered...), filter)
 }
 
 // relayListing calls sendAnswer with the merged locks of request.Members, unless ctx ends first.
-func (d *Daemon) relayListing(
+func (l *lister) relayListing(
 	ctx context.Context, request *remoteListing, sendAnswer func(matchCount int, locks []*wire.ListedLock, silentNodes []wire.SilentNode),
 ) {
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
 	select {
-	case d.listingSlots.relays <- struct{}{}:
-		defer func() { <-d.listingSlots.relays }()
+	case l.relaySlots <- struct{}{}:
+		defer func() { <-l.relaySlots }()
 	case <-ctx.Done():
 		return
 	}
 	merge := &lockMerge{selection: lockSelection{limit: request.Filter.Limit}}
-	d.mergeLocks(ctx, merge, request.Members, &request.Filter)
+	l.mergeLocks(ctx, merge, request.Members, &request.Filter)
 	sendAnswer(merge.selection.matchCount, merge.selection.sortLocks(), merge.silentNodes)
 }

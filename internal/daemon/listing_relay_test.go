@@ -48,7 +48,7 @@ func TestRelayedListingHasEachLockOnceAndNamesSilentNodes(t *testing.T) {
 	demoted := view.Member{Node: 5, Address: members[0].Address, Incarnation: members[0].Incarnation, Role: view.RoleWorker, DemotedEpoch: 1}
 	parts := []relayPart{{members[1], []view.Member{members[0], members[1], stopped, demoted}}, {stopped, members[2:]}}
 	merge := &lockMerge{selection: lockSelection{limit: 10}}
-	nodes[0].mergeRelayedLocks(t.Context(), merge, parts, &wire.LockFilter{Limit: 10})
+	nodes[0].lister.mergeRelayedLocks(t.Context(), merge, parts, &wire.LockFilter{Limit: 10})
 	var actual []string
 	for _, lock := range merge.selection.sortLocks() {
 		actual = append(actual, fmt.Sprintf("%s@%d", lock.Name, lock.Node))

@@ -50,19 +50,17 @@ func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
 }
 
 // mergeRemoteLocks sends request to member. hasMerged says that merge has at least a part of the answer.
-func (d *Daemon) mergeRemoteLocks(
+func (l *lister) mergeRemoteLocks(
 	ctx context.Context, merge *lockMerge, member *view.Member, request remoteListing,
 ) (hasMerged bool, err error) {
 	dialContext, cancel := context.WithTimeout(ctx, listingIdleTimeout)
 	defer cancel()
-	conn, err := d.transport.Dial(dialContext, member.Address, transport.ChannelAdmin)
+	conn, err := l.daemon.transport.Dial(dialContext, member.Address, transport.ChannelAdmin)
 	if err != nil {
 		return false, cmp.Or(dialContext.Err(), err)
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	_, err = conn.Write([]byte{listingQuery})
-	if err := cmp.Or(err, json.NewEncoder(conn).Encode(request)); err != nil {
+	defer closeWithContext(ctx, conn)()
+	if err := sendQuery(conn, listingQuery, request); err != nil {
 		return false, err
 	}
 	decoder := json.NewDecoder(idleTimeoutReader{conn})
@@ -82,7 +80,7 @@ func (d *Daemon) mergeRemoteLocks(
 }
 
 // serveRemoteListing answers a listingQuery. The other side reports an answer that is incomplete.
-func (d *Daemon) serveRemoteListing(ctx context.Context, conn *transport.Conn) {
+func (l *lister) serveRemoteListing(ctx context.Context, conn *transport.Conn) {
 	var request remoteListing
 	if err := json.NewDecoder(io.LimitReader(conn, maxListingRequestLength)).Decode(&request); err != nil {
 		return
@@ -90,7 +88,7 @@ func (d *Daemon) serveRemoteListing(ctx context.Context, conn *transport.Conn) {
 	output := bufio.NewWriter(conn)
 	defer output.Flush()
 	encoder := json.NewEncoder(output)
-	if request.Incarnation != d.incarnation {
+	if request.Incarnation != l.daemon.incarnation {
 		_ = encoder.Encode(listingHeader{Error: "another incarnation of the node has started"})
 		return
 	}
@@ -99,7 +97,7 @@ func (d *Daemon) serveRemoteListing(ctx context.Context, conn *transport.Conn) {
 	heartbeatsEnded := make(chan struct{})
 	go func() {
 		defer close(heartbeatsEnded)
-		d.sendListingHeartbeats(ctx, conn)
+		l.sendHeartbeats(ctx, conn)
 		cancel()
 	}()
 	sendAnswer := func(matchCount int, locks []*wire.ListedLock, silentNodes []wire.SilentNode) {
@@ -112,10 +110,10 @@ func (d *Daemon) serveRemoteListing(ctx context.Context, conn *transport.Conn) {
 		}
 	}
 	if len(request.Members) > 0 {
-		d.relayListing(ctx, &request, sendAnswer)
+		l.relayListing(ctx, &request, sendAnswer)
 		return
 	}
-	err := d.scanLocks(ctx, &request.Filter, func(matchCount int, locks []*wire.ListedLock) { sendAnswer(matchCount, locks, nil) })
+	err := l.scanLocks(ctx, &request.Filter, func(matchCount int, locks []*wire.ListedLock) { sendAnswer(matchCount, locks, nil) })
 	if errors.Is(err, errReplaying) {
 		cancel()
 		<-heartbeatsEnded
@@ -123,11 +121,11 @@ func (d *Daemon) serveRemoteListing(ctx context.Context, conn *transport.Conn) {
 	}
 }
 
-// sendListingHeartbeats returns when ctx ends, the daemon stops or the other side has closed conn.
-func (d *Daemon) sendListingHeartbeats(ctx context.Context, conn *transport.Conn) {
+// sendHeartbeats returns when ctx ends, the daemon stops or the other side has closed conn.
+func (l *lister) sendHeartbeats(ctx context.Context, conn *transport.Conn) {
 	ticker := time.NewTicker(listingHeartbeatInterval)
 	defer ticker.Stop()
-	for d.runInline(func() {}) == nil { // It blocks while the loop is stalled.
+	for l.daemon.runInline(func() {}) == nil { // It blocks while the loop is stalled.
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():

@@ -82,8 +82,8 @@ func (d *Daemon) logLongWaits() {
 			locks[index] = wait.ListedLock
 		}
 		addPaths(locks)
-		d.addBlockers(d.ctx, locks)
-		d.addPathsOfBlockers(d.ctx, locks)
+		d.lister.addBlockers(d.ctx, locks)
+		d.lister.addPathsOfBlockers(d.ctx, locks)
 		holderViewer{}.presentLocks(locks)
 		for _, wait := range waits {
 			d.logger.Info("long wait", wait.listAttributes()...)

@@ -42,7 +42,7 @@ func (d *Daemon) startMembership(keys config.Keyring) (err error) {
 			Fence:                       d.fencing.config,
 			Logger:                      d.logger,
 			GetLoadReport:               d.getLoadReport,
-			GetSuspects:                 d.getSuspects,
+			GetSuspects:                 d.demotion.getSuspects,
 			IsIdle:                      d.isIdle,
 			GetStallDuration:            d.getStallDuration,
 			ListStoppedIncarnations:     d.listStoppedIncarnations,
@@ -60,10 +60,10 @@ func (d *Daemon) startMembership(keys config.Keyring) (err error) {
 		OnServiceLease:      func(deadline time.Duration) { d.post(func() { d.applyServiceLease(deadline) }) },
 		OnClusterLoad:       func(load view.ClusterLoad) { d.post(func() { d.applyClusterLoad(load) }) },
 		OnPolicyPaused:      func(isPaused bool) { d.post(func() { d.applyPolicyPaused(isPaused) }) },
-		OnEvent:             func(event wire.MembershipEvent) { d.post(func() { d.notifyWatchers(event) }) },
+		OnEvent:             func(event wire.MembershipEvent) { d.post(func() { d.eventLog.notifyWatchers(event) }) },
 		OnSuccessionRefused: func() { d.post(d.refuseResumptions) },
-		OnPastEvents:        func(events []wire.MembershipEvent) { d.post(func() { d.setPastEvents(events) }) },
-		OnDead:              d.handleOwnDeath,
+		OnPastEvents:        func(events []wire.MembershipEvent) { d.post(func() { d.eventLog.setPastEvents(events) }) },
+		OnDead:              d.fencing.handleOwnDeath,
 	})
 	if err != nil {
 		return fmt.Errorf("start membership: %w", err)
@@ -215,7 +215,7 @@ func (d *Daemon) applyLease(deadline time.Duration) {
 
 // startServing makes the node ready, if it has had a lease and is unfenced.
 func (d *Daemon) startServing() {
-	if !d.isReady && d.mayServeClients() {
+	if !d.isReady && d.fencing.mayServeClients() {
 		d.isReady = true
 		d.logger.Info("ready", "epoch", d.view.Epoch, "member_count", len(d.view.Members))
 		if !d.replay.isActive() {

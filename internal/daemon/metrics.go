@@ -86,7 +86,7 @@ func (d *Daemon) serveMetrics(response http.ResponseWriter, _ *http.Request) {
 	response.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 	writer := bufio.NewWriter(response)
 	writeMetrics(metricWriter{writer}, &status, d.runner.GetLocalStatus())
-	d.writeFenceMetrics(metricWriter{writer})
+	d.fencing.writeMetrics(metricWriter{writer})
 	d.writeMountMetrics(metricWriter{writer}, status.Process.Mounts)
 	d.writeWaitMetrics(metricWriter{writer})
 	_ = writer.Flush() // the scraper sees a broken connection by itself

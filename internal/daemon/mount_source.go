@@ -269,7 +269,7 @@ func (m *mount) handleHang(healthyTimes []time.Duration) {
 	default:
 		source.isFenceRequested = true
 		reason := fmt.Sprintf("the source of %q has hung for %v on this node alone", m.Mountpoint, hangTime.Round(time.Second))
-		d.requestOwnFence(reason, func(err error) {
+		d.fencing.requestOwnFence(reason, func(err error) {
 			source.isFenceRequested = false
 			source.changes.Enable()
 			m.setDiagnosis("the request for a fence has failed: " + err.Error())

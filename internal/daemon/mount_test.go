@@ -122,6 +122,7 @@ func TestExitedMountOfNetworkSourceNeedsFence(t *testing.T) {
 	_, err = killed.AddMount(exited, killed.NewToken())
 	checkError(t, errors.Join(err, killed.Close()))
 	next := &Daemon{config: node.config}
+	next.connectComponents()
 	next.registry, err = registry.Open(dataDirectory, 2)
 	checkError(t, err)
 	defer next.registry.Close()
@@ -129,7 +130,7 @@ func TestExitedMountOfNetworkSourceNeedsFence(t *testing.T) {
 		t.Errorf("the stopped incarnations are %v without a network source: expected [1]", stopped)
 	}
 	connectMount(t, node).acquireLock("changing")
-	if stopped, err := next.listStoppedIncarnations(), next.checkPredecessorStopped(); stopped != nil || err == nil {
+	if stopped, err := next.listStoppedIncarnations(), next.fencing.checkPredecessorStopped(); stopped != nil || err == nil {
 		t.Errorf("the stopped incarnations are %v, with error %v: expected none, and an error", stopped, err)
 	}
 }

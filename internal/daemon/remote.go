@@ -38,6 +38,21 @@ type remoteAnswer struct {
 	Message string      `json:"message"`
 }
 
+// sendQuery writes the byte that selects a query, and its request.
+func sendQuery(conn *transport.Conn, query byte, request any) error {
+	_, err := conn.Write([]byte{query})
+	return cmp.Or(err, json.NewEncoder(conn).Encode(request))
+}
+
+// closeWithContext closes conn when ctx ends or closeNow is called.
+func closeWithContext(ctx context.Context, conn *transport.Conn) (closeNow func()) {
+	stopClosing := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	return func() {
+		stopClosing()
+		_ = conn.Close()
+	}
+}
+
 // findMember returns the member with the given node number. If there is none, it fails call.
 func (d *Daemon) findMember(call adminCall, node uint32) *view.Member {
 	if d.view == nil {
@@ -74,7 +89,7 @@ func (d *Daemon) requestDrain(call adminCall, node uint32, action string) {
 	d.buffers.adminBytes -= call.chargedBytes
 	call.chargedBytes = 0
 	if node == d.getNode() {
-		d.handleDrainRequest(call, action)
+		d.drain.handleRequest(call, action)
 		return
 	}
 	member := d.findMember(call, node)
@@ -117,11 +132,9 @@ func (d *Daemon) sendRemoteDrain(ctx context.Context, member *view.Member, actio
 	if err != nil {
 		return answer, err
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	defer closeWithContext(ctx, conn)()
 	request := remoteDrain{SourceNode: d.getNode(), Incarnation: member.Incarnation, Action: action}
-	_, err = conn.Write([]byte{drainQuery})
-	if err := cmp.Or(err, json.NewEncoder(conn).Encode(request)); err != nil {
+	if err := sendQuery(conn, drainQuery, request); err != nil {
 		return answer, err
 	}
 	if err := json.NewDecoder(io.LimitReader(conn, maxStatusAnswerLength)).Decode(&answer); err != nil {
@@ -148,7 +161,7 @@ func (d *Daemon) serveRemoteDrain(conn *transport.Conn) {
 			return
 		}
 		d.logger.Info("operator command", "command", wire.AdminDrain, "action", request.Action, "source", request.SourceNode)
-		d.handleDrainRequest(call, request.Action)
+		d.drain.handleRequest(call, request.Action)
 	})
 	if err != nil {
 		return

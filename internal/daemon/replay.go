@@ -302,7 +302,7 @@ func (d *Daemon) checkReplayProgress(fencedNodes []uint32) {
 func (d *Daemon) failReplay(reason string) {
 	if d.replay.phase != replayFailed {
 		d.replay.phase = replayFailed
-		d.requireOwnFence(reason)
+		d.fencing.requireOwnFence(reason)
 	}
 }
 
@@ -330,7 +330,7 @@ func (d *Daemon) confirmReplay() {
 		d.finishUnfencedReplay()
 	}
 	if slices.ContainsFunc(d.replay.sessions, func(session *inheritedSession) bool { return session.client != nil }) {
-		d.awaitPeerViews(finish)
+		d.viewBarriers.awaitPeerViews(finish)
 	} else {
 		finish()
 	}
@@ -378,7 +378,7 @@ func (d *Daemon) finishReplay() {
 	d.saveProxies()
 	d.publishProxyLease()
 	d.logger.Info("the replay is complete", "lock_count", heldCount, "duration", d.now-finished.startTime)
-	d.continuePreviousDrain()
+	d.drain.continuePreviousDrain()
 }
 
 // waitForReplay runs outside the loop. A member cannot drain, leave or have a successor while it has a predecessor,

@@ -16,6 +16,7 @@ func TestRefusedReplayHasTheTimeoutOfTheCluster(t *testing.T) {
 	checkError(t, err)
 	defer loop.Close()
 	d := &Daemon{config: config.Default(), logger: slog.New(slog.DiscardHandler), loop: loop, ctx: t.Context()}
+	d.connectComponents()
 	d.isStopped = true // The result of the eviction is dropped.
 	defer d.goroutines.Wait()
 	session := &inheritedSession{Session: registry.Session{Process: registry.Process{PID: registry.UnknownPID}}}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -113,7 +114,7 @@ func (c *client) requestResumption(token uint64) {
 // mayOpenSession makes new clients wait for the end of the replay, or for the next daemon.
 func (c *client) mayOpenSession() bool {
 	if c.resumption.proxy != nil {
-		return c.resumption.proxy.isEstablished() && c.daemon.terminationTime == 0
+		return c.resumption.proxy.isEstablished() && c.daemon.terminator.startTime == 0
 	}
 	return !c.daemon.replay.isActive() && !c.willReconnect() || c.resumption.phase == resumptionRequested
 }
@@ -187,4 +188,12 @@ func (c *client) PrepareClose(descriptor int) {
 // hasLockState reports whether the client holds a lock, or awaits one or the confirmation of a release.
 func (c *client) hasLockState() bool {
 	return c.heldCount+c.releasingCount > 0 || c.hasSession && c.pending.countUnanswered() > 0
+}
+
+// expectsResumptions reports whether the daemon may become the successor of one whose clients still run.
+func (d *Daemon) expectsResumptions() bool {
+	replaceable := d.registry.ListReplaceableIncarnations()
+	return d.isRestartable && slices.ContainsFunc(d.registry.ListInheritedSessions(), func(session registry.Session) bool {
+		return slices.Contains(replaceable, session.Incarnation)
+	})
 }

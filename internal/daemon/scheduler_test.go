@@ -165,7 +165,7 @@ func TestUnreadEventsEndTheConnectionAtTheCapButNotItsLocks(t *testing.T) {
 	stalled.callAdmin(wire.AdminRequest{Command: wire.AdminWatch}, new(struct{}))
 	for range 1000 {
 		event := wire.MembershipEvent{Type: "joined", Name: strings.Repeat("n", 4000)}
-		checkError(t, node.runInline(func() { node.notifyWatchers(event) }))
+		checkError(t, node.runInline(func() { node.eventLog.notifyWatchers(event) }))
 	}
 	if peakBytes := getStatus(t, node).Engine.PeakBytes; peakBytes > int64(configs[0].MemoryCap) {
 		t.Errorf("lock memory peaked at %d bytes", peakBytes)

@@ -44,7 +44,7 @@ func (d *Daemon) GetNodeStatus() (wire.NodeStatus, error) {
 		if failure := cmp.Or(d.fencing.refusal, d.drain.failure); failure != nil {
 			status.Error = failure.Error()
 		}
-		status.Process.DrainWaits, status.Process.Mounts = d.describeDrainWaits(), d.listMounts()
+		status.Process.DrainWaits, status.Process.Mounts = d.drain.describeWaits(), d.listMounts()
 		status.Process.ReplayPIDs = d.listAwaitedPIDs()
 		status.Process.ClientCount, status.Process.PeerCount = len(d.clients), d.mesh.CountLinks()
 		status.Process.LeaseSeconds = max(d.leaseDeadline-d.now, 0).Seconds()
@@ -88,19 +88,28 @@ func readProcessStatus(startTime time.Time) *wire.ProcessStatus {
 	return status
 }
 
-// requestClusterStatus answers call from a collection that starts after it. One
-// collection runs at a time and serves all calls that waited for it.
-func (d *Daemon) requestClusterStatus(call adminCall) {
-	d.statusRequests = append(d.statusRequests, call)
-	d.startStatusCollection()
+// statusCollector describes the cluster. Daemon.mutex guards it.
+type statusCollector struct {
+	daemon *Daemon
+	// calls wait for the next collection.
+	calls        []adminCall
+	isCollecting bool
 }
 
-func (d *Daemon) startStatusCollection() {
-	if d.isCollectingStatus || len(d.statusRequests) == 0 {
+// requestClusterStatus answers call from a collection that starts after it. One
+// collection runs at a time and serves all calls that waited for it.
+func (c *statusCollector) requestClusterStatus(call adminCall) {
+	c.calls = append(c.calls, call)
+	c.startCollection()
+}
+
+func (c *statusCollector) startCollection() {
+	d := c.daemon
+	if c.isCollecting || len(c.calls) == 0 {
 		return
 	}
-	calls := d.statusRequests
-	d.statusRequests, d.isCollectingStatus = nil, true
+	calls := c.calls
+	c.calls, c.isCollecting = nil, true
 	var members []view.Member
 	if d.view != nil {
 		members = d.listNodes()
@@ -108,7 +117,7 @@ func (d *Daemon) startStatusCollection() {
 	var restrictedPayload []byte
 	needsRestricted := slices.ContainsFunc(calls, func(call adminCall) bool { return !call.client.isOperator })
 	d.computeAnswer(func(context.Context) (any, error) {
-		status, err := d.collectClusterStatus(members)
+		status, err := c.collectClusterStatus(members)
 		if err == nil && needsRestricted {
 			restrictedPayload, err = encodeWithoutNames(status)
 		}
@@ -121,13 +130,14 @@ func (d *Daemon) startStatusCollection() {
 				call.finish(restrictedPayload, err)
 			}
 		}
-		d.isCollectingStatus = false
-		d.startStatusCollection()
+		c.isCollecting = false
+		c.startCollection()
 	})
 }
 
 // collectClusterStatus asks the coordinator and the members at the same time, unless its answer must select among them.
-func (d *Daemon) collectClusterStatus(members []view.Member) (wire.ClusterStatus, error) {
+func (c *statusCollector) collectClusterStatus(members []view.Member) (wire.ClusterStatus, error) {
+	d := c.daemon
 	var queries sync.WaitGroup
 	var summary membership.Status
 	queries.Go(func() { summary = d.runner.GetStatus(d.ctx) })

@@ -103,7 +103,7 @@ func (d *Daemon) serveAdminQueries(ctx context.Context, conn *transport.Conn) {
 			d.serveRemoteEviction(conn)
 		}
 		if query[0] == listingQuery {
-			d.serveRemoteListing(ctx, conn)
+			d.lister.serveRemoteListing(ctx, conn)
 		}
 		if err != nil || query[0] != statusQuery {
 			return

@@ -17,6 +17,13 @@ const (
 // lastHandoverTimeoutDivisor gives the part of the last lease that the value blocks stored during its renewal may take.
 const lastHandoverTimeoutDivisor = 30
 
+// terminator prepares an exit for a restart. Daemon.mutex guards it.
+type terminator struct {
+	daemon *Daemon
+	// startTime is when Terminate was first called, or zero.
+	startTime time.Duration
+}
+
 // Terminate stops the daemon for a restart, and returns at once. Use Wait.
 //
 // If clients that can resume hold or await locks, the daemon exits without leaving the cluster, after up to drain_timeout
@@ -24,17 +31,18 @@ const lastHandoverTimeoutDivisor = 30
 // beside a mount that cannot resume, Terminate is Shutdown.
 func (d *Daemon) Terminate() {
 	d.post(func() {
-		if d.terminationTime == 0 {
-			d.terminationTime = d.now
-			d.goroutines.Go(d.runTermination)
+		if d.terminator.startTime == 0 {
+			d.terminator.startTime = d.now
+			d.goroutines.Go(d.terminator.runTermination)
 		}
 	})
 }
 
 // runTermination runs outside the loop, and calls terminate once the next daemon could take over.
-func (d *Daemon) runTermination() {
+func (t *terminator) runTermination() {
+	d := t.daemon
 	err := d.waitForReplay(func() error {
-		if !d.hasJoinTimedOut(d.terminationTime) {
+		if !d.hasJoinTimedOut(t.startTime) {
 			return nil
 		}
 		d.expectsRestart = true
@@ -47,8 +55,8 @@ func (d *Daemon) runTermination() {
 	mayLeaveLocks := false
 	d.pollUntil(d.config.DrainTimeout, func() (isDone bool) {
 		_ = d.runInline(func() { // A stopped daemon ends the poll.
-			if mayLeaveLocks = d.mayLeaveLocks(); !mayLeaveLocks {
-				d.terminate() // In a later iteration it could find a new request, and exit without a handover.
+			if mayLeaveLocks = t.mayLeaveLocks(); !mayLeaveLocks {
+				t.terminate() // In a later iteration it could find a new request, and exit without a handover.
 			}
 			isDone = !mayLeaveLocks || !d.hasClient(func(c *client) bool {
 				return c.wouldLoseLocks() || c.resumption.phase > resumptionRequested // It is claiming a proxy.
@@ -59,14 +67,15 @@ func (d *Daemon) runTermination() {
 	if !mayLeaveLocks {
 		return
 	}
-	d.prepareRestart()
+	t.prepareRestart()
 	deadline := time.Now().Add(d.config.FailureTimeout / lastHandoverTimeoutDivisor)
-	d.post(func() { d.terminateAfterHandover(deadline) })
+	d.post(func() { t.terminateAfterHandover(deadline) })
 }
 
 // prepareRestart saves the value blocks, gives the clients a whole lease, and
 // keeps quick restarts from counting as a crash loop.
-func (d *Daemon) prepareRestart() {
+func (t *terminator) prepareRestart() {
+	d := t.daemon
 	select {
 	case <-d.startFileRepair():
 	case <-time.After(d.config.DrainTimeout): // The disk is stalled.
@@ -83,12 +92,12 @@ func (d *Daemon) prepareRestart() {
 }
 
 // terminateAfterHandover terminates in the step in which the handover has ended, so that no value block is stored in between.
-func (d *Daemon) terminateAfterHandover(deadline time.Time) {
-	if d.engine.PollHandover() || time.Now().After(deadline) {
-		d.terminate()
+func (t *terminator) terminateAfterHandover(deadline time.Time) {
+	if t.daemon.engine.PollHandover() || time.Now().After(deadline) {
+		t.terminate()
 		return
 	}
-	time.AfterFunc(pollInterval, func() { d.post(func() { d.terminateAfterHandover(deadline) }) })
+	time.AfterFunc(pollInterval, func() { t.daemon.post(func() { t.terminateAfterHandover(deadline) }) })
 }
 
 // pollUntil runs outside the loop until isDone holds, timeout has passed or the daemon stops.
@@ -107,7 +116,8 @@ func (d *Daemon) hasClient(isSelected func(*client) bool) bool {
 	return false
 }
 
-func (d *Daemon) terminate() {
+func (t *terminator) terminate() {
+	d := t.daemon
 	if d.drain.releaseDeadline != 0 {
 		return
 	}
@@ -118,9 +128,9 @@ func (d *Daemon) terminate() {
 			d.logger.Warn("a client cannot keep its locks across a restart", "pid", client.pid, "command", client.command)
 		}
 	}
-	d.leavesLocks = d.mayLeaveLocks()
+	d.leavesLocks = t.mayLeaveLocks()
 	if d.expectsRestart = d.leavesLocks || !hasLoss; !d.leavesLocks {
-		d.startShutdown()
+		d.drain.startShutdown()
 		return
 	}
 	for client := range d.clients {
@@ -136,7 +146,8 @@ func (d *Daemon) terminate() {
 }
 
 // mayLeaveLocks reports whether a successor would adopt a lock or a request. It can evict any client but a mount.
-func (d *Daemon) mayLeaveLocks() bool {
+func (t *terminator) mayLeaveLocks() bool {
+	d := t.daemon
 	return !d.drain.isLeaving && d.hasClient(func(c *client) bool { return c.hasLockState() && c.canResume() }) &&
 		!d.hasClient(func(c *client) bool { return c.mount != nil && c.wouldLoseLocks() })
 }

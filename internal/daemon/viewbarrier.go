@@ -19,11 +19,17 @@ type viewBarrier struct {
 	finished   chan struct{}
 }
 
+// viewBarrierQueue finishes the barriers in their order.
+type viewBarrierQueue struct {
+	daemon   *Daemon
+	barriers []*viewBarrier
+}
+
 // awaitPeerViews makes the loop call finish once no peer serves in an earlier view than the present one.
-// The calls keep their order.
-func (d *Daemon) awaitPeerViews(finish func()) {
+func (q *viewBarrierQueue) awaitPeerViews(finish func()) {
+	d := q.daemon
 	barrier := &viewBarrier{awaited: d.engine.RequestAcknowledgements(), finish: finish, finished: make(chan struct{})}
-	d.viewBarriers = append(d.viewBarriers, barrier)
+	q.barriers = append(q.barriers, barrier)
 	d.goroutines.Go(func() {
 		select {
 		case <-time.After(d.runner.GetMaxFailureTimeout()):
@@ -34,14 +40,14 @@ func (d *Daemon) awaitPeerViews(finish func()) {
 	})
 }
 
-// finishViewBarriers precedes each run of the engine.
-func (d *Daemon) finishViewBarriers() {
-	for len(d.viewBarriers) > 0 {
-		first := d.viewBarriers[0]
-		if !first.hasExpired && !d.engine.HasAcknowledgements(first.awaited) {
+// finishBarriers precedes each run of the engine.
+func (q *viewBarrierQueue) finishBarriers() {
+	for len(q.barriers) > 0 {
+		first := q.barriers[0]
+		if !first.hasExpired && !q.daemon.engine.HasAcknowledgements(first.awaited) {
 			return
 		}
-		d.viewBarriers = slices.Delete(d.viewBarriers, 0, 1)
+		q.barriers = slices.Delete(q.barriers, 0, 1)
 		close(first.finished)
 		first.finish()
 	}

@@ -52,12 +52,12 @@ func (q *nameQuota) admitDirectories(userID uint32, directories [][]byte, now ti
 }
 
 // restrictFilter sets filter.ViewerID for the client of call. If it returns false, it has failed call.
-func (d *Daemon) restrictFilter(call adminCall, filter *wire.LockFilter) bool {
+func (l *lister) restrictFilter(call adminCall, filter *wire.LockFilter) bool {
 	if filter.ViewerID = nil; call.client.isOperator {
 		return true
 	}
 	filter.ViewerID = new(call.client.userID)
-	if !d.nameQuota.admitDirectories(call.client.userID, filter.KnownDirectories, d.now) {
+	if !l.nameQuota.admitDirectories(call.client.userID, filter.KnownDirectories, l.daemon.now) {
 		call.fail(wire.StatusUnavailable, fmt.Errorf("user %d has searched more than %d directories for hard links within %v: try again",
 			call.client.userID, nameQuotaCount, nameQuotaInterval))
 		return false

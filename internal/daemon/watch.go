@@ -10,6 +10,12 @@ import (
 // maxPastEventCount bounds the changes of membership that are kept for watchers which resume after a restart.
 const maxPastEventCount = 512
 
+// eventLog passes the changes of membership to the watchers. Daemon.mutex guards it.
+type eventLog struct {
+	daemon     *Daemon
+	pastEvents []wire.MembershipEvent
+}
+
 // startWatching subscribes the client. Unless start is zero, it first gets the changes from there on.
 func (c *client) startWatching(call adminCall, start wire.WatchStart) {
 	d := c.daemon
@@ -19,15 +25,15 @@ func (c *client) startWatching(call adminCall, start wire.WatchStart) {
 	}
 	var answer wire.WatchStart
 	if c.version >= wire.ReplayVersion && d.view != nil {
-		if answer.FirstEpoch = d.view.Epoch + 1; len(d.pastEvents) > 0 {
-			answer.FirstVersion = d.pastEvents[len(d.pastEvents)-1].Version + 1
+		if answer.FirstEpoch = d.view.Epoch + 1; len(d.eventLog.pastEvents) > 0 {
+			answer.FirstVersion = d.eventLog.pastEvents[len(d.eventLog.pastEvents)-1].Version + 1
 		}
 	}
 	call.finish(codec.EncodeJSON(&answer), nil)
 }
 
 func (c *client) sendPastEvents() {
-	for _, event := range c.daemon.pastEvents {
+	for _, event := range c.daemon.eventLog.pastEvents {
 		start := c.watchStart
 		if start.FirstVersion != 0 && event.Version >= start.FirstVersion ||
 			start.FirstVersion == 0 && start.FirstEpoch != 0 && event.Epoch >= start.FirstEpoch {
@@ -47,21 +53,22 @@ func truncateEvents(events []wire.MembershipEvent) []wire.MembershipEvent {
 }
 
 // setPastEvents takes the changes up to the node's first view.
-func (d *Daemon) setPastEvents(events []wire.MembershipEvent) {
-	d.pastEvents = truncateEvents(slices.Clone(events))
-	for client := range d.clients {
+func (l *eventLog) setPastEvents(events []wire.MembershipEvent) {
+	l.pastEvents = truncateEvents(slices.Clone(events))
+	for client := range l.daemon.clients {
 		client.sendPastEvents()
 	}
 }
 
-func (d *Daemon) notifyWatchers(event wire.MembershipEvent) {
-	d.pastEvents = truncateEvents(append(d.pastEvents, event))
+func (l *eventLog) notifyWatchers(event wire.MembershipEvent) {
+	d := l.daemon
+	l.pastEvents = truncateEvents(append(l.pastEvents, event))
 	payload := codec.EncodeJSON(&event)
 	for client := range d.clients {
 		send := func() { client.sendEvent(&wire.Event{Type: wire.EventMembership, Payload: payload}) }
 		switch {
 		case client.isWatching && client.hasRequestedFence && d.engine != nil:
-			d.awaitPeerViews(send)
+			d.viewBarriers.awaitPeerViews(send)
 		case client.isWatching:
 			send()
 		}
