@@ -25,3 +25,27 @@ An `open` holds no lock of the kernel, and waits in its request. A change holds 
 A missing name was not held back at first, so a publish by `rm` and `cp`, or by two renames, gave readers `ENOENT`. `ESTALE` for its lookup failed in 4 of 30 loaded test runs:
 in a revalidation, Linux takes that error for an invalid entry and asks again at once. It also made path locks wait in their `lstat`. The lookup now reports a link to its own name,
 and the caller waits in `READLINK`. That needs a call that follows links.
+
+## Changes by the holder
+
+A guard is named after an entry, so `mv file moved` by the holder let other nodes read the unfinished file.
+
+| Option | Result |
+|---|---|
+| Refuse the rename with `EBUSY` | Not built. Editors and many exporters rename the old file before they write the new one |
+| Each `open` also takes the guard of its inode | Not built. It is the lock for each file that was rejected above, and misses a file that is created under the lock |
+| The mount takes the new entry's guard, with a label that names the job | Not built. Nested `run` commands and the Python client would wait for it |
+| **The mount takes that guard in a session with the holder's process ID** | Chosen. Every mount and client already exempts a holder's descendants |
+
+The guard is awaited with no other lock held, since a call of another node can hold the entry's access lock while it waits for the directory. So the change finds the need under its
+locks, gives them up, and is repeated. A call without a job pays nothing. A directory that is renamed cannot get a guard on its old entry in bounded time, since any file below it may be open.
+
+## `flock` within a job
+
+The mount resolves each name into the job's lockspace as `pathlock` does. It recognizes a job by the access lock of the `open`, and the holder by the command name of `run`'s supervisor.
+Reading `LOFTLOCK_JOBS` from the caller's environment needs its memory lock, which a page fault on the mount can hold.
+
+## `cp -r`
+
+It closes a directory before it examines the files, and skips a file whose inode number changes between `lstat` and `open`. Keeping a closed directory's access lock for as long as its
+process stays active would let any polling program starve a publish. It remains a known issue.

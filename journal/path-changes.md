@@ -45,6 +45,10 @@ A rename pays four concurrent queries: its median rose from 0.8 to 2.1–2.4 ms 
 The mount polls for the end of that holder, and also looks when a failed try-lock passes the file's close barrier. It gives the lock up to a waiter of the holder's own job.
 The first version asked only for entry names, and missed a holder whose directory had been created under the lock.
 
+A lock that was granted between the queries and the rename resolved its path from the kernel's cache, and became a second holder. If one name has a holder, the mount now try-locks the
+other for the duration of the change. A try-lock that this fails would also fail after the rename. Doing so for every rename would fail the try-locks of unlocked files, so two locks that are both
+granted in that time remain a known issue.
+
 ## Still open
 
 Outside a mount, a holder that locks a missing path, creates the file and renames it has no name for that inode, and sees a missing path before and after.

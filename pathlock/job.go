@@ -13,6 +13,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/client/session"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -45,7 +46,7 @@ func isExportedJob(pid int32) bool {
 }
 
 func formatJobLockspace(holder loftlock.LockEntry) string {
-	return fmt.Sprintf("job-%d-%d", holder.Node, holder.PID)
+	return resource.FormatJobLockspace(holder.Node, holder.PID)
 }
 
 // relatives is the part of a dump that concerns the caller's process and its ancestors.

@@ -48,6 +48,7 @@ type advisoryRequest struct {
 	restarted *interruptedCall
 	// needsPathCheck is set if a path lock may conflict with a flock although the check before its grant has passed.
 	needsPathCheck *atomic.Bool
+	job            jobScope
 }
 
 func (fs *fileSystem) decodeAdvisoryRequest(cancel <-chan struct{}, in *fuse.LkIn, isBlocking bool) advisoryRequest {

@@ -51,7 +51,12 @@ func (fs *fileSystem) changeFlock(ctx context.Context, request advisoryRequest, 
 	fs.advisory.mutex.Lock()
 	held := state.lock
 	fs.advisory.mutex.Unlock()
-	request.needsPathCheck = new(atomic.Bool)
+	request.needsPathCheck, request.job = new(atomic.Bool), newJobScope(fs, request)
+	request.job.releaseProxy(request.node)
+	var err error
+	if request.resource, err = request.job.resolveResource(ctx, request.resource); err != nil {
+		return err
+	}
 	switch {
 	case held != nil && held.Mode().Covers(request.mode):
 	case request.restarted != nil: // The next signal may come before the answer to a query.
@@ -95,7 +100,7 @@ func (fs *fileSystem) requestFlock(ctx context.Context, request advisoryRequest,
 	if err != nil {
 		return err
 	}
-	return fs.recordFlock(state, lock)
+	return fs.recordFlock(state, lock, request.resource.Lockspace)
 }
 
 // recordAttempt returns err. After a failure, the file can move to a locked path before the next attempt.
@@ -117,7 +122,7 @@ func (fs *fileSystem) confirmFlock(request advisoryRequest) error {
 		defer stop()
 	}
 	name, err := fs.findConflictingName(uninterrupted, request)
-	if err == nil && name == "" {
+	if err == nil && name.Name == "" {
 		return nil
 	}
 	fs.releaseOwnerLock(request.from, request.node, request.owner)

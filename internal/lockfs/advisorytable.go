@@ -39,6 +39,7 @@ type advisoryLock struct {
 	// The fields below are guarded by advisoryTable.mutex.
 	usesWALIndex bool
 	lock         *loftlock.Lock       // the flock lock, if one is held
+	lockspace    string               // of lock
 	ranges       *loftlock.RangeOwner // set once, by the first fcntl request
 	// upgrades has the upgrade lock of each call in waitForUpgrade.
 	upgrades []*loftlock.Lock
@@ -183,10 +184,10 @@ func (fs *fileSystem) dropAdvisoryLock(state *advisoryLock) {
 	}
 }
 
-func (fs *fileSystem) recordFlock(state *advisoryLock, lock *loftlock.Lock) error {
+func (fs *fileSystem) recordFlock(state *advisoryLock, lock *loftlock.Lock, lockspace string) error {
 	fs.advisory.mutex.Lock()
 	defer fs.advisory.mutex.Unlock()
-	state.lock, state.heldCount = lock, 1
+	state.lock, state.lockspace, state.heldCount = lock, lockspace, 1
 	fs.advisory.heldCount++
 	return fs.sendRetain(state, lock)
 }

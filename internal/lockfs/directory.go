@@ -94,14 +94,16 @@ func (fs *fileSystem) Symlink(
 	cancel <-chan struct{}, header *fuse.InHeader, content, name string, out *fuse.EntryOut,
 ) fuse.Status {
 	return fs.createEntry(cancel, header, name, 0, out, func(parent *node) error {
-		return fs.addLink(newCaller(cancel, header), nil, entryName{parent, name}, func() error { return unix.Symlinkat(content, parent.descriptor, name) })
+		change := pathChange{fs: fs, from: newCaller(cancel, header)}
+		return change.addLink(nil, entryName{parent, name}, func() error { return unix.Symlinkat(content, parent.descriptor, name) })
 	})
 }
 
-// Link implements fuse.RawFileSystem.
-func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+// linkFile serves a LINK request.
+func (e *enforcer) linkFile(guarded *guardedChange, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	fs, from := e.fileSystem, guarded.source.from
 	link := func(parent, target *node) error {
-		return fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
+		return fs.withLocks(from, func() error {
 			if err := fs.checkCreation(in.Caller, entryName{parent, name}); err != nil {
 				return err
 			}
@@ -109,7 +111,8 @@ func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 				return unix.ENOENT
 			}
 			defer fs.pathChecks.invalidate(target)
-			if err := fs.addLink(newCaller(cancel, &in.InHeader), target, entryName{parent, name}, func() error {
+			change := pathChange{fs: fs, from: from, guarded: guarded}
+			if err := change.addLink(target, entryName{parent, name}, func() error {
 				return unix.Linkat(unix.AT_FDCWD, target.getPath(), parent.descriptor, name, unix.AT_SYMLINK_FOLLOW)
 			}); err != nil {
 				return err

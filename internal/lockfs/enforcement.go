@@ -30,6 +30,8 @@ const (
 	minAccessLockCount, maxAccessLockCount = 64, 1 << 15
 	// slowRestartTimeout is the time that a restarted change has to reach its wait. A later one may fail with EBUSY.
 	slowRestartTimeout = 5 * time.Second
+	// inspectionFlags open a directory beside any enforced lock, for a search that reports only locks.
+	inspectionFlags = unix.O_APPEND | unix.O_DSYNC
 	// terminationSignals end the wait for an enforced lock even if they have a handler. Programs expect no EINTR from others.
 	terminationSignals = 1<<(unix.SIGHUP-1) | 1<<(unix.SIGINT-1) | 1<<(unix.SIGQUIT-1) | 1<<(unix.SIGTERM-1) | 1<<(unix.SIGKILL-1)
 )
@@ -68,6 +70,8 @@ type accessCall struct {
 	names         []entryName
 	lockedNodes   []*node
 	isNonblocking bool
+	// hold is that of the running operation, unless the call is exempt.
+	hold *accesslock.Hold
 }
 
 func (e *enforcer) newCall(cancel <-chan struct{}, header *fuse.InHeader, isWrite bool) *accessCall {
@@ -90,7 +94,7 @@ func (c *accessCall) addFile(name entryName) {
 	if name.parent == nil {
 		return
 	}
-	if entry := (accesslock.Entry{Inode: name.parent.inode, Name: name.name}); !slices.Contains(c.access.Files, entry) {
+	if entry := getAccessEntry(name); !slices.Contains(c.access.Files, entry) {
 		c.addDirectory(name.parent)
 		c.access.Files = append(c.access.Files, entry)
 	}
@@ -271,6 +275,7 @@ func (c *accessCall) run(handle *uint64, operation func() fuse.Status) fuse.Stat
 	if err != nil {
 		return toStatus(err)
 	}
+	c.hold = hold
 	status := operation()
 	if handle != nil && status.Ok() {
 		hold.KeepForHandle(*handle)
@@ -291,6 +296,9 @@ func (e *enforcer) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenO
 
 // OpenDir implements fuse.RawFileSystem.
 func (e *enforcer) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if in.Flags&inspectionFlags == inspectionFlags {
+		return e.fileSystem.OpenDir(cancel, in, out)
+	}
 	call := e.newCall(cancel, &in.InHeader, false).addNode(in.NodeId)
 	// A path lock that lists a directory must not wait here. It cannot use O_NONBLOCK, which opendir(3) always sets.
 	call.isNonblocking = in.Flags&unix.O_APPEND != 0
@@ -353,25 +361,37 @@ func (e *enforcer) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, ou
 	reader := e.newCall(cancel, &in.InHeader, false).addNode(in.Oldnodeid)
 	writer := e.newCall(cancel, &in.InHeader, true).addChangedName(in.NodeId, name)
 	reader.names, reader.lockedNodes = writer.names, writer.lockedNodes
-	return reader.run(nil, func() fuse.Status {
-		return writer.run(nil, func() fuse.Status { return e.fileSystem.Link(cancel, in, name, out) })
+	change := guardedChange{source: reader}
+	return change.run(func() fuse.Status {
+		return writer.run(nil, func() fuse.Status { return e.linkFile(&change, in, name, out) })
 	})
 }
 
 // Unlink implements fuse.RawFileSystem.
 func (e *enforcer) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return e.changeName(cancel, header, name, func() fuse.Status { return e.fileSystem.Unlink(cancel, header, name) })
+	return e.changeEntries(cancel, header, 0, cachedEntry{header.NodeId, name})
 }
 
 // Rmdir implements fuse.RawFileSystem.
 func (e *enforcer) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return e.changeName(cancel, header, name, func() fuse.Status { return e.fileSystem.Rmdir(cancel, header, name) })
+	return e.changeEntries(cancel, header, unix.AT_REMOVEDIR, cachedEntry{header.NodeId, name})
 }
 
 // Rename implements fuse.RawFileSystem.
 func (e *enforcer) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
-	call := e.newCall(cancel, &in.InHeader, true).addChangedName(in.NodeId, oldName).addChangedName(in.Newdir, newName)
-	return call.run(nil, func() fuse.Status { return e.fileSystem.Rename(cancel, in, oldName, newName) })
+	return e.changeEntries(cancel, &in.InHeader, in.Flags, cachedEntry{in.NodeId, oldName}, cachedEntry{in.Newdir, newName})
+}
+
+// changeEntries removes one name, or renames the first of two. flags are those of unlinkat or renameat2.
+func (e *enforcer) changeEntries(cancel <-chan struct{}, header *fuse.InHeader, flags uint32, names ...cachedEntry) fuse.Status {
+	guarded := guardedChange{source: e.newCall(cancel, header, true)}
+	for _, name := range names {
+		guarded.source.addChangedName(name.parentID, name.name)
+	}
+	return guarded.run(func() fuse.Status {
+		change := entryChange{fs: e.fileSystem, from: guarded.source.from, guarded: &guarded, header: header, flags: flags}
+		return change.resolveParents(names)
+	})
 }
 
 // inheritedAccessTimeout bounds the delay of a new mount process by coverInheritedHandles.

@@ -123,7 +123,7 @@ func TestEnforcedTrees(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
 		"Changes": testEnforcedTreeHoldsBackChanges, "Replaced": testEnforcedTreeIsReplaced, "Signals": testSignalsEndEnforcedWait,
-		"RenamedAncestor": testAncestorOfEnforcedLockKeepsItsName,
+		"RenamedAncestor": testAncestorOfEnforcedLockKeepsItsName, "Listing": testListingBesideEnforcedTree,
 	})
 }
 
@@ -367,32 +367,102 @@ func TestEnforcedLockOutlastsRestarts(t *testing.T) {
 
 func TestJobCanFlockItsEnforcedFile(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "flock within the job returned")
 	f := newFixture(t, localcluster.Options{})
 	f.writeFile(f.mounts[0].getPath("file"), "")
-	job := f.startJob(1, "--enforce", "file")
-	if err := f.waitForResult(job.startLine("flock -n file true")); err != nil {
-		t.Errorf("flock within the job returned %v", strings.TrimSpace(err.Error()))
+	outsider := f.startJob(2)
+	for _, test := range []struct{ locked, preparation, name string }{
+		{"file", "true", "file"}, {"created", "touch created", "created"}, {"temporary", "touch temporary; mv temporary moved", "moved"},
+	} {
+		job := f.startJob(1, "--enforce", test.locked)
+		job.runLine("F=" + test.name + "; " + test.preparation)
+		job.runLine("flock -n $F true && flock $F true && flock -n -s $F flock -n -s $F true")
+		job.runLine("flock $F flock -n -E9 -s $F true; [ $? = 9 ]")
+		job.runLine("flock $F $L run -n -E9 $F true; [ $? = 9 ]")
+		job.runLine("$L run -w60 --enforce $F flock -n $F true")
+		outsider.runLine("$L run -n -E9 " + test.locked + " true; [ $? = 9 ]")
+		job.finish()
 	}
+	outsider.runLine("$L run file flock -n -E9 file true; [ $? = 9 ]") // A lock without --enforce forms no job.
+	outsider.runLine("$L run -s --enforce file flock -n -E9 file true; [ $? = 9 ]")
+
+	job := f.startJob(nodeCount, "--enforce", "file")
+	job.runLine("exec 3< file; flock -n 3")
+	f.restartMount(false)
+	job.runLine("flock -n -E9 file true; [ $? = 9 ]")
+	job.runLine("flock -u 3 && flock -n file true")
 	job.finish()
 }
 
 func TestEnforcementFollowsRenameByHolder(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "another node has read the file")
 	f := newFixture(t, localcluster.Options{})
-	f.writeFile(f.mounts[0].getPath("file"), "")
-	job := f.startJob(1, "--enforce", "file")
-	f.check(f.waitForResult(job.startLine("echo half >file && mv file moved")))
-	reader := startOperation(func() error {
-		_, err := os.ReadFile(f.mounts[1].getPath("moved"))
+	f.runScript(`cd "$1"; mkdir -p other tree a/b; touch file target tree/frame a/b/frame; ln -s target link`)
+	for index, test := range []struct{ arguments, change, name string }{
+		{"file", "printf ne > file; mv file moved", "moved"},
+		{"created", "printf ne > created; mv created other/first; mv other/first other/second", "other/second"},
+		{"linked", "printf ne > linked; ln linked other/link; rm linked", "other/link"},
+		{"--tree tree", "printf ne > tree/frame; mv tree moved-tree", "moved-tree/frame"},
+		{"link", "rm link; printf ne > link", "link"},
+		// The source must not reuse the directories' inode numbers.
+		{"a/b/frame", "mkdir -p c/b; rm -r a; mv c a; printf ne > a/b/frame", "a/b/frame"},
+	} {
+		_, _ = os.ReadFile(f.mounts[1].getPath(test.name)) // The mount then has cached locks.
+		job := f.startJob(nodeCount, append([]string{"--enforce"}, strings.Fields(test.arguments)...)...)
+		job.runLine(test.change)
+		if index == 0 {
+			f.restartMount(false)
+		}
+		local, remote := f.startRead(f.mounts[nodeCount-1].getPath(test.name)), f.startRead(f.mounts[1].getPath(test.name))
+		f.waitForAccessWaiters(2)
+		job.runLine("printf w >> " + test.name)
+		job.runLine("$L run -w60 --enforce " + test.name + " grep new " + test.name)
+		job.finish()
+		f.waitForResults(local, remote)
+	}
+}
+
+func TestEnforcementCoversDirectoryThatReplacesRenamedOne(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "has the content")
+	f := newFixture(t, localcluster.Options{})
+	f.runScript(`cd "$1"; mkdir shot`)
+	job := f.startJob(1, "--enforce", "shot/frame")
+	job.runLine("mv shot previous; mkdir shot; printf ne > shot/frame")
+	read := f.startRead(f.mounts[1].getPath("shot/frame"))
+	select {
+	case err := <-read:
+		f.check(err)
+	case <-time.After(clustertest.Timeout / 2):
+	}
+	job.finish()
+}
+
+func TestCopyOfDirectoryOutlastsPublish(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "no such file")
+	f := newFixture(t, localcluster.Options{})
+	f.runScript(`cd "$1"; mkdir shot; touch shot/frame`)
+	entries, err := os.ReadDir(f.mounts[1].getPath("shot")) // Like cp, it closes the directory before it examines the files.
+	f.check(err)
+	job := f.startJob(1, "--enforce", "--tree", "shot")
+	job.runLine("mv shot/frame previous")
+	examined := startOperation(func() error {
+		_, err := entries[0].Info()
 		return err
 	})
 	select {
-	case err := <-reader:
+	case err := <-examined:
 		f.check(err)
-		t.Error("another node has read the file under its new name")
 	case <-time.After(clustertest.Timeout / 2):
 	}
+	job.finish()
+}
+
+func testListingBesideEnforcedTree(f *fixture) {
+	f.runScript(`cd "$1"; mkdir -p listed/shot; touch listed/shot/frame`)
+	job := f.startJob(1, "--enforce", "--tree", "listed")
+	job.runLine("exec 3< listed/shot/frame; flock 3")
+	f.startJob(2).runLine(fmt.Sprintf("locks=$($L locks --directory listed) && echo $locks | grep flock/%d",
+		f.getStat(f.mounts[1].getPath("listed/shot/frame")).Ino))
 	job.finish()
 }

@@ -34,9 +34,10 @@ func (e entry) getCachedEntry() cachedEntry { return cachedEntry{e.parentID, e.n
 // entryChange is an unlink, rmdir or rename. It needs the meta locks of its directories and files, and the name locks
 // of the files, in EX. A shared directory needs only CW for a change of files, whose own locks keep their names constant.
 type entryChange struct {
-	fs     *fileSystem
-	from   caller
-	header *fuse.InHeader
+	fs      *fileSystem
+	from    caller
+	header  *fuse.InHeader
+	guarded *guardedChange
 	// entries has one name, or the old and the new name of a rename.
 	entries []entry
 	// flags are those of unlinkat or renameat2.
@@ -51,33 +52,14 @@ type entryChange struct {
 	unlink  *ownUnlink
 }
 
-// Unlink implements fuse.RawFileSystem.
-func (fs *fileSystem) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return fs.removeEntry(cancel, header, name, 0)
-}
-
-// Rmdir implements fuse.RawFileSystem.
-func (fs *fileSystem) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return fs.removeEntry(cancel, header, name, unix.AT_REMOVEDIR)
-}
-
-func (fs *fileSystem) removeEntry(
-	cancel <-chan struct{}, header *fuse.InHeader, name string, flags uint32,
-) fuse.Status {
-	return fs.withDirectory(header.NodeId, func(parent *node) error {
-		change := entryChange{fs: fs, from: newCaller(cancel, header), header: header, flags: flags}
-		return change.run(entry{entryName: entryName{parent, name}, parentID: header.NodeId})
-	})
-}
-
-// Rename implements fuse.RawFileSystem.
-func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
-	return fs.withDirectory(in.NodeId, func(oldParent *node) error {
-		return toError(fs.withDirectory(in.Newdir, func(newParent *node) error {
-			change := entryChange{fs: fs, from: newCaller(cancel, &in.InHeader), header: &in.InHeader, flags: in.Flags}
-			return change.run(entry{entryName: entryName{oldParent, oldName}, parentID: in.NodeId},
-				entry{entryName: entryName{newParent, newName}, parentID: in.Newdir})
-		}))
+// resolveParents adds names to the entries, with a reference to each directory, and runs the change.
+func (c *entryChange) resolveParents(names []cachedEntry) fuse.Status {
+	return c.fs.withDirectory(names[0].parentID, func(parent *node) error {
+		c.entries = append(c.entries, entry{entryName: entryName{parent, names[0].name}, parentID: names[0].parentID})
+		if len(names) > 1 {
+			return toError(c.resolveParents(names[1:]))
+		}
+		return c.run(c.entries...)
 	})
 }
 
@@ -129,6 +111,9 @@ func (c *entryChange) run(entries ...entry) error {
 			names: changedNames, removesLast: c.removesLast(), prepare: repeated.prepareRestart,
 			hidesLast: c.isRename() && c.flags&unix.RENAME_NOREPLACE != 0,
 		})
+	}
+	if errors.Is(err, errNeedsGuard) {
+		return err
 	}
 	c.call.finish()
 	if err == nil {

@@ -48,6 +48,7 @@ type fileSystem struct {
 	handover   handoverListener
 	localLocks localLocks
 	proxies    proxyTable
+	jobGuards  jobGuardTable
 	// accessLocks is used by enforcer.
 	accessLocks *accesslock.Table
 	// lostLocks has the records that earlier mounts have left.

@@ -24,7 +24,7 @@ const handoverVersion = 1
 const savedSlotCount = nameSlot + 1
 
 // formatLevel rises instead if only an older successor would be wrong, so that this release can still replace an older one.
-const formatLevel = 3
+const formatLevel = 4
 
 // descriptorIndex selects one of the descriptors that come with a mountState, or is noDescriptor.
 type descriptorIndex int
@@ -51,6 +51,7 @@ type mountState struct {
 	Handles        []savedHandle
 	AccessLocks    []accesslock.SavedHandle
 	Proxies        []savedProxy
+	JobGuards      []savedJobGuard
 	AdvisoryLocks  []savedAdvisoryLock
 	Calls          []savedCall
 	HiddenFiles    []savedHiddenFile
@@ -154,7 +155,9 @@ type savedAdvisoryLock struct {
 	// FlockMode is NoMode for an owner of Ranges. FlockHandle orders the locks as loftlock.Inheritance grants them.
 	FlockMode   loftlock.Mode
 	FlockHandle uint32
-	Ranges      []savedRange
+	// FlockLockspace is empty if the predecessor takes each flock in the mount's lockspace.
+	FlockLockspace string
+	Ranges         []savedRange
 }
 
 type savedRange struct {

@@ -26,6 +26,7 @@ type storageLink struct {
 	fuse.RawFileSystem
 	// renameGate delays renames while it is locked, and queryGate lookups, stat and statfs.
 	renameGate, queryGate sync.RWMutex
+	delayedRenameCount    atomic.Int32
 	badRange              atomic.Pointer[byteRange]
 	// writeGate delays the replies to writes.
 	writeGate sync.RWMutex
@@ -52,7 +53,9 @@ func (l *storageLink) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName,
 		}(*in)
 		return fuse.EINTR
 	}
+	l.delayedRenameCount.Add(1)
 	passGate(&l.renameGate)
+	l.delayedRenameCount.Add(-1)
 	return l.RawFileSystem.Rename(cancel, in, oldName, newName)
 }
 

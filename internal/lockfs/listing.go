@@ -25,7 +25,7 @@ func ListAdvisoryLocks(
 ) (listing loftlock.LockListing, err error) {
 	var device uint64
 	lockspace, err := callUntilDone(ctx, func() (string, error) {
-		device, _ = readDevice(directory) // readLockspace has the same error.
+		device, _ = readLinkDevice(directory) // readLockspace has the same error.
 		return readLockspace(directory)
 	})
 	if err != nil || filter.Lockspace != "" && filter.Lockspace != lockspace {
@@ -45,7 +45,7 @@ func ListAdvisoryLocks(
 	for pending := []string{directory}; len(pending) > 0 && len(isMissing) > 0; pending = pending[1:] {
 		path := pending[0]
 		entries, readErr := callUntilDone(ctx, func() ([]fuse.DirEntry, error) {
-			if current, err := readDevice(path); err != nil || current != device {
+			if current, err := readLinkDevice(path); err != nil || current != device {
 				return nil, err
 			}
 			return readDirectoryEntries(path)
@@ -64,6 +64,13 @@ func ListAdvisoryLocks(
 	}
 	listing.Locks = slices.DeleteFunc(listing.Locks, func(lock loftlock.ListedLock) bool { return isMissing[mountlink.ParseInode(lock.Name)] })
 	return listing, err
+}
+
+// readLinkDevice follows no symbolic link, and so waits for no enforced lock if path is missing.
+func readLinkDevice(path string) (uint64, error) {
+	var stat unix.Statx_t
+	err := readStatWithFlags(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, &stat)
+	return unix.Mkdev(stat.Dev_major, stat.Dev_minor), err
 }
 
 func ignoreMissingDirectory(err error) error {
@@ -101,15 +108,15 @@ func readLockspace(path string) (string, error) {
 
 // readDirectoryEntries omits "." and "..". Unlike a stat of each file, it takes no lock from their writers.
 func readDirectoryEntries(path string) (entries []fuse.DirEntry, err error) {
-	err = visitDirectoryEntries(path, func(entry fuse.DirEntry) bool {
+	err = visitDirectoryEntries(path, inspectionFlags, func(entry fuse.DirEntry) bool {
 		entries = append(entries, entry)
 		return true
 	})
 	return entries, err
 }
 
-func visitDirectoryEntries(path string, visit func(fuse.DirEntry) (mustContinue bool)) error {
-	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+func visitDirectoryEntries(path string, flags int, visit func(fuse.DirEntry) (mustContinue bool)) error {
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC|flags, 0)
 	if err != nil {
 		return err
 	}

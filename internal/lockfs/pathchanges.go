@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
@@ -23,6 +24,10 @@ type pathChange struct {
 	fs   *fileSystem
 	ctx  context.Context
 	from caller
+	// guarded is nil for a new symbolic link.
+	guarded *guardedChange
+	// changeLocks are held until the change has ended.
+	changeLocks []*loftlock.Lock
 	// proxies are taken before the change, and abandoned if it fails.
 	proxies []*proxyLock
 	// outdated has the proxies that the change makes unnecessary.
@@ -38,15 +43,16 @@ type move struct {
 	replaced *node
 }
 
-// runPathChange calls change unless one of moves, or the removal of one of removed, would give a file two holders.
+// run calls change unless one of moves, or the removal of one of removed, would give a file two holders.
 // Elements of removed may be nil.
-func (fs *fileSystem) runPathChange(from caller, moves []move, removed []*node, change func() error) (err error) {
+func (c *pathChange) run(moves []move, removed []*node, change func() error) (err error) {
+	fs := c.fs
 	if len(moves) == 0 && !slices.ContainsFunc(removed, func(target *node) bool { return isSymlink(target) || fs.findProxy(target) != nil }) {
 		return change()
 	}
-	ctx, cancel := from.newContext(fs.lifetime, false)
+	ctx, cancel := c.from.newContext(fs.lifetime, false)
 	defer cancel()
-	c := pathChange{fs: fs, ctx: ctx, from: from}
+	c.ctx = ctx
 	for _, target := range removed {
 		if isSymlink(target) && err == nil {
 			err = c.checkSymlinkRemoval(target)
@@ -56,11 +62,17 @@ func (fs *fileSystem) runPathChange(from caller, moves []move, removed []*node, 
 		if err == nil {
 			err = c.checkMove(next)
 		}
+		if err == nil {
+			err = c.guarded.coverMove(ctx, next)
+		}
 	}
 	if err == nil {
 		err = change()
 	} else if ctx.Err() != nil {
 		err = context.Cause(ctx)
+	}
+	for _, lock := range c.changeLocks {
+		_ = lock.Unlock(ctx) // It is released in any case.
 	}
 	for _, proxy := range c.proxies {
 		proxy.start(err == nil)
@@ -79,7 +91,7 @@ func (fs *fileSystem) runPathChange(from caller, moves []move, removed []*node, 
 	return err
 }
 
-// applyBesidePathLocks is apply within runPathChange.
+// applyBesidePathLocks is apply within pathChange.run.
 func (c *entryChange) applyBesidePathLocks() error {
 	first, last := c.entries[0], c.getLast()
 	var moves []move
@@ -95,12 +107,13 @@ func (c *entryChange) applyBesidePathLocks() error {
 		unix.Statx(victim.descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_NLINK, &stat) == nil && stat.Nlink > 1) {
 		moves = append(moves, move{file: victim, source: last.entryName})
 	}
-	return c.fs.runPathChange(c.from, moves, removed, c.apply)
+	change := pathChange{fs: c.fs, from: c.from, guarded: c.guarded}
+	return change.run(moves, removed, c.apply)
 }
 
-// addLink is runPathChange for change, which gives file another name. A nil file is a new symbolic link.
-func (fs *fileSystem) addLink(from caller, file *node, name entryName, change func() error) error {
-	return fs.runPathChange(from, []move{{file: file, destination: name}}, nil, change)
+// addLink is run for change, which gives file another name. A nil file is a new symbolic link.
+func (c *pathChange) addLink(file *node, name entryName, change func() error) error {
+	return c.run([]move{{file: file, destination: name}}, nil, change)
 }
 
 func isSymlink(target *node) bool { return target != nil && target.fileType == unix.S_IFLNK }
@@ -121,7 +134,7 @@ func (c *pathChange) listPathHolders(targets ...loftlock.Resource) ([][]loftlock
 			}
 		}
 		holders[index], errs[index] = slices.DeleteFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
-			return holder.Mode == loftlock.NL && target.Kind != loftlock.Open
+			return holder.Mode == loftlock.NL && target.Kind != loftlock.Open || isChangeLock(holder)
 		}), err
 	}
 	var queries sync.WaitGroup
@@ -193,22 +206,37 @@ func (c *pathChange) isSameJob(first, second loftlock.LockEntry) bool {
 
 // checkSymlinkRemoval admits only a writer's change of the link that is the last component of its path.
 func (c *pathChange) checkSymlinkRemoval(link *node) error {
-	holders, err := c.listPathHolders(c.getResource(resource.FormatLinkName(link.inode), loftlock.Open))
+	target := c.getResource(resource.FormatLinkName(link.inode), loftlock.Open)
+	holders, err := c.listPathHolders(target)
 	if err != nil || len(holders[0]) == 0 {
 		return err
 	}
 	// Beside that writer, the other holders of the last component are waiters.
-	if slices.ContainsFunc(holders[0], func(holder loftlock.LockEntry) bool { return holder.Mode == loftlock.PR }) ||
-		!slices.ContainsFunc(holders[0], func(holder loftlock.LockEntry) bool { return holder.Mode == loftlock.NL && c.isOwn(holder) }) {
+	index := slices.IndexFunc(holders[0], func(holder loftlock.LockEntry) bool { return holder.Mode == loftlock.NL && c.isOwn(holder) })
+	if index < 0 || slices.ContainsFunc(holders[0], func(holder loftlock.LockEntry) bool { return holder.Mode == loftlock.PR }) {
 		return unix.EBUSY
 	}
-	return nil
+	return c.guarded.coverRemovedSymlink(c.ctx, link, accesslock.JobLock{Resource: target, Holder: holders[0][index]})
 }
 
+// checkMove repeats its check while the locks on the two names change.
 func (c *pathChange) checkMove(m move) error {
 	if m.destination.parent == nil && m.file.isDirectory() {
-		return c.checkAnchors(m.source)
+		hasOwnAnchor, err := c.checkAnchors(m.source)
+		if err != nil || !hasOwnAnchor {
+			return err
+		}
+		return c.guarded.coverRemovedDirectory(c.ctx, m.source, m.file)
 	}
+	for attemptCount := 1; ; attemptCount++ {
+		if err := c.compareHolders(m, attemptCount < maxComparisonCount); !errors.Is(err, errNewHolder) {
+			return err
+		}
+	}
+}
+
+// compareHolders returns errNewHolder only if mayRepeat.
+func (c *pathChange) compareHolders(m move, mayRepeat bool) error {
 	// A holder whose directory was missing lacks the entry, and one whose directory has been renamed the path.
 	targets := []loftlock.Resource{
 		c.getEntryResource(m.destination), c.getPathResource(m.destination), c.getEntryResource(m.source), c.getPathResource(m.source),
@@ -254,6 +282,17 @@ func (c *pathChange) checkMove(m move) error {
 			return unix.EBUSY
 		}
 	}
+	if mayRepeat && m.destination.parent != nil {
+		var err error
+		if present := slices.Concat(leaving, fileHolders); !isArrivingAtPath && len(arriving) == 0 {
+			err = c.lockOtherName(targets[1], present)
+		} else if len(present) == 0 && (m.source.parent != nil || isArrivingAtPath) { // Otherwise the proxy below holds flock.
+			err = c.lockOtherName(flock, arriving)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	switch {
 	case proxy != nil && len(arriving) > 0: // The holder has the new path, and would take the proxy for another holder.
 		c.outdated = append(c.outdated, proxy)
@@ -264,6 +303,40 @@ func (c *pathChange) checkMove(m move) error {
 		return c.addProxy(m.file.inode, targets[0], arriving)
 	}
 	return nil
+}
+
+// A path lock that is granted between the queries and the change can still see the old state of its path. So if only one
+// of the two names has holders, the change holds the other one as they would.
+
+// maxComparisonCount ends the repetitions for a name whose holders come and go, or are hidden by a silent master.
+const maxComparisonCount = 4
+
+var errNewHolder = errors.New("a lock was granted after the query")
+
+// changeLabels mark a lock of lockOtherName, which is no path lock.
+var changeLabels, _ = loftlock.NewLabels(map[string]string{"mount": "rename"}) // They are valid.
+
+func isChangeLock(holder loftlock.LockEntry) bool { return holder.Labels == changeLabels }
+
+// lockOtherName keeps the locks that would conflict with holders away from target.
+func (c *pathChange) lockOtherName(target loftlock.Resource, holders []loftlock.LockEntry) error {
+	mode := loftlock.NL
+	for _, holder := range holders {
+		mode = mode.Join(holder.Mode)
+	}
+	if mode == loftlock.NL || len(target.Name) > loftlock.MaxNameLength {
+		return nil
+	}
+	lock, err := lockWithRetry(c.ctx, c.fs.client, target, mode, loftlock.NoWait(), loftlock.IgnoreWaiters(), loftlock.WithLabels(changeLabels))
+	switch {
+	case errors.Is(err, loftlock.ErrWouldBlock):
+		return errNewHolder
+	case errors.Is(err, errors.ErrUnsupported): // The connection was made by, or to, a release without labels.
+		return nil
+	case err == nil:
+		c.changeLocks = append(c.changeLocks, lock)
+	}
+	return err
 }
 
 // mergeHolders adds the holders of a second name that do not hold the first.
@@ -300,21 +373,21 @@ func (c *pathChange) checkSymlinkArrival(m move, arriving []loftlock.LockEntry) 
 }
 
 // checkAnchors refuses to take a directory from another job's tree lock or enforced lock at or below it.
-func (c *pathChange) checkAnchors(directory entryName) error {
+func (c *pathChange) checkAnchors(directory entryName) (hasOwnAnchor bool, err error) {
 	var anchors []loftlock.Resource
 	for _, pathName := range c.getPathNames(directory) {
 		anchors = append(anchors, c.getResource(resource.FormatTreeName(pathName), loftlock.Write))
 	}
 	holders, err := c.listPathHolders(anchors...)
 	if err == nil && slices.ContainsFunc(slices.Concat(holders...), func(holder loftlock.LockEntry) bool { return !c.isOwn(holder) }) {
-		return unix.EBUSY
+		return false, unix.EBUSY
 	}
-	return err
+	return len(slices.Concat(holders...)) > 0, err
 }
 
 // checkDirectoryMove compares the locks below the two paths.
 func (c *pathChange) checkDirectoryMove(m move) error {
-	if err := c.checkAnchors(m.source); err != nil {
+	if _, err := c.checkAnchors(m.source); err != nil {
 		return err
 	}
 	leaving, err := c.listHoldersBelow(m.source)

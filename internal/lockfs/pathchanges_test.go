@@ -1,6 +1,7 @@
 package lockfs
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -9,8 +10,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
 
 func TestChangesUnderPathLocks(t *testing.T) {
@@ -112,6 +115,61 @@ func testCreatedFileIsRenamed(f *fixture) {
 	f.waitForPathWaiter()
 	job.finish()
 	f.waitForResults(waiter)
+}
+
+// tryPathLocksDuringRename returns the error of each try-lock, while the source delays node 3's rename of "first" to "latest" after
+// the mount's queries. The paths are resolved earlier, as they are if the kernel has cached them.
+func (f *fixture) tryPathLocksDuringRename(link *storageLink, names ...string) (errs []error) {
+	sets := make([][]loftlock.SetMember, len(names))
+	for index, name := range names {
+		resolution, err := pathlock.Resolve(f.Context(), loftlock.File{Path: f.mounts[2].getPath(name)})
+		f.check(err)
+		for _, resolved := range resolution.Names {
+			sets[index] = append(sets[index], loftlock.SetMember{Resource: resolved.Resource(loftlock.Write), Mode: loftlock.EX})
+		}
+	}
+	openGate := f.closeGate(&link.renameGate)
+	renamed := startOperation(f.newScript(`mv "$3/first" "$3/latest"`).Run)
+	clustertest.WaitUntil(f, "the source has the rename", func() bool { return link.delayedRenameCount.Load() > 0 })
+	for _, members := range sets {
+		_, err := clustertest.Dial(f, f.cluster, 3).LockAll(f.Context(), members, loftlock.NoWait())
+		errs = append(errs, err)
+	}
+	openGate()
+	f.waitForResults(renamed)
+	return errs
+}
+
+func TestPathLockDuringRename(t *testing.T) {
+	t.Parallel()
+	f, links := newLinkedFixture(t, "")
+	for _, test := range []struct{ held, requested string }{{"first", "latest"}, {"latest", "first"}} {
+		f.runScript(`cd "$1"; touch first latest`)
+		job := f.startJob(1, test.held)
+		job.runLine("true")
+		f.expectError("the lock of "+test.requested, f.tryPathLocksDuringRename(links[2], test.requested)[0], loftlock.ErrWouldBlock)
+		job.finish()
+	}
+}
+
+func TestTwoPathLocksDuringRename(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "one of the two locks")
+	f, links := newLinkedFixture(t, "")
+	f.runScript(`cd "$1"; touch first latest`)
+	f.expectError("one of the two locks", errors.Join(f.tryPathLocksDuringRename(links[2], "first", "latest")...), loftlock.ErrWouldBlock)
+}
+
+func TestRenameOntoPathWithLockOfKindMeta(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the rename")
+	f := newFixture(t, localcluster.Options{})
+	f.runScript(`cd "$1"; touch first`)
+	for node, name := range []string{"first", "latest"} {
+		_, err := pathlock.Acquire(f.Context(), clustertest.Dial(f, f.cluster, node+1), loftlock.File{Path: f.mounts[node].getPath(name)}, loftlock.Meta, loftlock.EX)
+		f.check(err)
+	}
+	f.expectError("the rename", os.Rename(f.mounts[2].getPath("first"), f.mounts[2].getPath("latest")), unix.EBUSY)
 }
 
 // waitForPathWaiter returns once a path lock of node 2 waits.

@@ -50,7 +50,7 @@ func (fs *fileSystem) waitForNameHolders(ctx context.Context, request advisoryRe
 	for {
 		name, err := fs.findConflictingName(ctx, request)
 		switch {
-		case err != nil || name == "":
+		case err != nil || name.Name == "":
 			return err
 		case !request.isBlocking:
 			return loftlock.ErrWouldBlock
@@ -65,61 +65,66 @@ func (fs *fileSystem) waitForNameHolders(ctx context.Context, request advisoryRe
 }
 
 // probeName locks name and releases it.
-func (fs *fileSystem) probeName(ctx context.Context, name string, mode loftlock.Mode, options ...loftlock.Option) error {
-	lock, err := fs.client.Lock(ctx, loftlock.Resource{Lockspace: fs.lockspace, Name: name}, mode, options...)
+func (fs *fileSystem) probeName(ctx context.Context, name loftlock.Resource, mode loftlock.Mode, options ...loftlock.Option) error {
+	lock, err := fs.client.Lock(ctx, name, mode, options...)
 	if err != nil {
 		return err
 	}
 	return lock.Unlock(ctx)
 }
 
-// findConflictingName returns a name of a path lock that conflicts with request, or the empty string.
-func (fs *fileSystem) findConflictingName(ctx context.Context, request advisoryRequest) (string, error) {
+// findConflictingName returns a name of a path lock that conflicts with request, or the zero value.
+func (fs *fileSystem) findConflictingName(ctx context.Context, request advisoryRequest) (conflict loftlock.Resource, err error) {
 	if fs.pathChecks.hasNoHolders(request.node) {
-		return "", nil
+		return conflict, nil
 	}
 	var names []string
-	var err error
+	var listErr error
 	check := fs.pathChecks.startCheck(request.node)
 	listNames := func() (err error) {
-		check.isCacheable.Store(fs.hasLockedPath(request.node))
+		check.isCacheable.Store(request.job.fs == nil && fs.hasLockedPath(request.node))
 		names, err = fs.listPathNames(ctx, request.node)
 		return err
 	}
 	listed := fs.startWithReference(request.node, func() {
 		if fs.source.isNFS {
-			err = fs.runAsCaller(request.user, listNames)
+			listErr = fs.runAsCaller(request.user, listNames)
 		} else {
-			err = listNames()
+			listErr = listNames()
 		}
 	})
 	select {
 	case <-ctx.Done(): // The source may hang.
-		return "", ctx.Err()
+		return conflict, ctx.Err()
 	case <-listed:
 	}
-	if err != nil {
-		return "", err
+	if listErr != nil {
+		return conflict, listErr
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return len(name) > loftlock.MaxNameLength })
-	results := make([]error, len(names))
+	targets, results := make([]loftlock.Resource, len(names)), make([]error, len(names))
 	var checks sync.WaitGroup
 	for index, name := range names {
-		checks.Go(func() { results[index] = fs.checkNameHolders(ctx, request, check, name, names) })
+		checks.Go(func() {
+			target := loftlock.Resource{Lockspace: request.resource.Lockspace, Name: name}
+			if targets[index], results[index] = request.job.resolveResource(ctx, target); results[index] == nil {
+				results[index] = fs.checkNameHolders(ctx, request, check, targets[index], names)
+			}
+		})
 	}
 	checks.Wait()
 	for index, err := range results {
 		if errors.Is(err, errIncompleteDump) { // Only a request can tell.
-			err = fs.probeName(ctx, names[index], request.mode, tryOptions...)
+			err = fs.probeName(ctx, targets[index], request.mode, tryOptions...)
 		}
 		if errors.Is(err, loftlock.ErrWouldBlock) {
-			return names[index], nil
+			return targets[index], nil
 		} else if err != nil {
-			return "", err
+			return conflict, err
 		}
 	}
 	check.storeResult()
-	return "", nil
+	return conflict, nil
 }
 
 var errIncompleteDump = errors.New("the list of holders is incomplete")
@@ -127,16 +132,18 @@ var errIncompleteDump = errors.New("the list of holders is incomplete")
 // checkNameHolders returns ErrWouldBlock if a holder of name conflicts with request. A process that holds or awaits the
 // flock resource too does not count: it may wait for the caller, and that resource orders the two. Nor does one that
 // waits for another of the file's names, and then has to wait for another owner's flock.
-func (fs *fileSystem) checkNameHolders(ctx context.Context, request advisoryRequest, check *pathCheck, name string, names []string) error {
+func (fs *fileSystem) checkNameHolders(ctx context.Context, request advisoryRequest, check *pathCheck, name loftlock.Resource, names []string) error {
 	for startTime := time.Now(); ; {
-		dump, err := fs.queryLocks(ctx, loftlock.Resource{Lockspace: fs.lockspace, Name: name})
+		dump, err := fs.queryLocks(ctx, name)
 		if err != nil {
 			return err
 		}
 		if len(dump.Granted) > 0 || dump.DemotedNode != 0 || dump.OmittedCount > 0 {
 			check.isCacheable.Store(false)
 		}
-		holders := slices.DeleteFunc(dump.Granted, func(holder loftlock.LockEntry) bool { return !holder.Mode.ConflictsWith(request.mode) })
+		holders := slices.DeleteFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
+			return !holder.Mode.ConflictsWith(request.mode) || isChangeLock(holder)
+		})
 		switch {
 		case len(holders) > 0:
 		case dump.DemotedNode != 0 || dump.OmittedCount > 0:
@@ -195,15 +202,15 @@ func (fs *fileSystem) hasOtherSharedFlock(request advisoryRequest, granted []lof
 	return len(shared) > 1 || len(shared) == 1 && !isHolder
 }
 
-// removeWaitingHolders removes the holders of heldName that wait for another of names.
+// removeWaitingHolders removes the holders of held that wait for another of names.
 func (fs *fileSystem) removeWaitingHolders(
-	ctx context.Context, holders []loftlock.LockEntry, heldName string, names []string,
+	ctx context.Context, holders []loftlock.LockEntry, held loftlock.Resource, names []string,
 ) ([]loftlock.LockEntry, error) {
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		if name == heldName {
+		if name == held.Name {
 			continue
 		}
-		dump, err := fs.queryLocks(ctx, loftlock.Resource{Lockspace: fs.lockspace, Name: name})
+		dump, err := fs.queryLocks(ctx, loftlock.Resource{Lockspace: held.Lockspace, Name: name})
 		if err != nil {
 			return nil, err
 		}

@@ -63,6 +63,9 @@ func (r *tableRestorer) restoreTables() error {
 	if err := fs.restoreProxies(state.Proxies); err != nil {
 		return err
 	}
+	if err := fs.jobGuards.restore(state.JobGuards); err != nil {
+		return err
+	}
 	for _, saved := range state.AdvisoryLocks {
 		if err := r.restoreAdvisoryLock(saved); err != nil {
 			return fmt.Errorf("an advisory lock of inode %d: %w", r.nodes[saved.NodeID].inode, err)
@@ -223,12 +226,13 @@ func (r *tableRestorer) restoreAdvisoryLock(saved savedAdvisoryLock) error {
 		fs.announceClose(caller{}, target, saved.HandleID)
 	}
 	if request.owner.isFlock {
-		lock, err := holder.client.Lock(fs.lifetime, fs.getResource(flockFamily, target, loftlock.Write), saved.FlockMode,
-			notifyDaemonOfBlocking, loftlock.InlineNotifications())
+		flock := fs.getResource(flockFamily, target, loftlock.Write)
+		flock.Lockspace = cmp.Or(saved.FlockLockspace, flock.Lockspace)
+		lock, err := holder.client.Lock(fs.lifetime, flock, saved.FlockMode, notifyDaemonOfBlocking, loftlock.InlineNotifications())
 		if err != nil {
 			return err
 		}
-		return fs.recordFlock(state, lock)
+		return fs.recordFlock(state, lock, flock.Lockspace)
 	}
 	state.ranges = fs.newRangeOwner(request, state)
 	for _, held := range saved.Ranges {

@@ -46,7 +46,7 @@ func (f *frozenMount) saveTables() error {
 	for id, opened := range fs.handles {
 		state.Handles = append(state.Handles, s.saveHandle(id, opened))
 	}
-	state.AccessLocks, state.Proxies = fs.accessLocks.SaveHandles(), fs.proxies.save()
+	state.AccessLocks, state.Proxies, state.JobGuards = fs.accessLocks.SaveHandles(), fs.proxies.save(), fs.jobGuards.save()
 	state.RetainedInodes = map[descriptorIndex]loftlock.Resource{}
 	for descriptor, target := range fs.retainedInodes {
 		state.RetainedInodes[f.addDescriptor(descriptor)] = target
@@ -190,7 +190,7 @@ func (s *tableSaver) saveAdvisoryLocks() {
 				RangeOwnerID: state.rangeOwnerID, UsesWALIndex: state.usesWALIndex, IsCloseAnnounced: file.closeAnnounced != nil,
 			}
 			if state.lock != nil {
-				saved.FlockMode, saved.FlockHandle = state.lock.Mode(), state.lock.Handle()
+				saved.FlockMode, saved.FlockHandle, saved.FlockLockspace = state.lock.Mode(), state.lock.Handle(), state.lockspace
 			} else {
 				for _, held := range state.ranges.ListRanges() {
 					saved.Ranges = append(saved.Ranges, savedRange{held.Range, held.Mode})

@@ -186,7 +186,7 @@ func (p *scanPrefetcher) listEntries(directory *node, maxCount int) (entries []s
 	if !isPinned || !isListed && (readStat(directory.descriptor, "", &stat) != nil || stat.Size > maxUnlistedScanBytes) {
 		return nil
 	}
-	_ = visitDirectoryEntries(directory.getPath()+"/.", func(entry fuse.DirEntry) (mustContinue bool) { // A part is useful too.
+	_ = visitDirectoryEntries(directory.getPath()+"/.", 0, func(entry fuse.DirEntry) (mustContinue bool) { // A part is useful too.
 		entries = append(entries, scanorder.Entry{Name: entry.Name, Inode: entry.Ino})
 		pin, isRetained := fs.getLock(required.lockKey).PinCached(required.mode)
 		if isRetained {

@@ -293,7 +293,7 @@ func (fs *fileSystem) connectDaemon(ctx context.Context, socketPath string) erro
 
 func (fs *fileSystem) setClient(client *loftlock.Client) {
 	fs.client = client
-	fs.accessLocks = fs.newAccessTable()
+	fs.accessLocks, fs.jobGuards.fs = fs.newAccessTable(), fs
 	fs.locks = lockcache.New(fs.client, lockcache.Config{
 		MaxLockCount:         -1, // dropReference evicts whole nodes.
 		Options:              []loftlock.Option{loftlock.AllowDelegation()},

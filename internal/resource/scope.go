@@ -30,6 +30,11 @@ func FormatEntryAccessName(directoryInode uint64, leaf string) string {
 // if more components follow the link, and otherwise in CR for a reader and NL for a writer. Only the mount's queries use it.
 func FormatLinkName(inode uint64) string { return "//link/" + strconv.FormatUint(inode, 10) }
 
+// FormatJobLockspace returns the lockspace in which the descendants of process pid on node lock the names that it holds.
+func FormatJobLockspace(node uint32, pid int32) string {
+	return "job-" + strconv.FormatUint(uint64(node), 10) + "-" + strconv.Itoa(int(pid))
+}
+
 // IsTreeKey reports whether the names of the group with key start with TreePrefix.
 func IsTreeKey(key []byte) bool {
 	return bytes.HasPrefix(key[keyHeaderLength+int(key[0]):], []byte(TreePrefix))

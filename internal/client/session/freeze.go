@@ -17,6 +17,7 @@ type FrozenSession struct {
 	Node, TimeoutMilliseconds  uint32
 	Token                      uint64
 	LeaseDeadline, ClockOffset time.Duration
+	SupportsLabels             bool
 	// Input is the start of an event.
 	Input []byte
 	// Locks is in ascending order of Handle.
@@ -70,8 +71,8 @@ func (c *Client) Freeze() (*FrozenSession, *net.UnixConn, error) {
 	c.output.isWriting = true
 	return &FrozenSession{
 		Node: c.node, Token: c.session.token, LeaseDeadline: time.Duration(c.leaseDeadline.Load()),
-		TimeoutMilliseconds: c.session.timeoutMilliseconds,
-		ClockOffset:         c.clockOffset, Input: slices.Clone(c.reader.buffer[:c.reader.bufferLength]), Locks: c.listFrozenLocks(),
+		TimeoutMilliseconds: c.session.timeoutMilliseconds, SupportsLabels: c.supportsLabels,
+		ClockOffset: c.clockOffset, Input: slices.Clone(c.reader.buffer[:c.reader.bufferLength]), Locks: c.listFrozenLocks(),
 	}, socket, nil
 }
 

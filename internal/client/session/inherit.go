@@ -41,7 +41,7 @@ func InheritSession(session *FrozenSession, socket net.Conn, resumption Resumpti
 		Version: wire.ReplayVersion, Node: session.Node, Token: session.Token, LeaseDeadline: int64(boottime.Now() + time.Hour),
 		RetryMilliseconds: session.TimeoutMilliseconds,
 	})
-	c.session.mayBeRegistered, c.session.isInherited = true, true
+	c.session.mayBeRegistered, c.session.isInherited, c.supportsLabels = true, true, session.SupportsLabels
 	return inheritance, err
 }
 

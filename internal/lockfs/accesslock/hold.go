@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -52,9 +51,6 @@ func (e *ConflictError) Error() string {
 // ErrOwnSharedLock is the result of a change below a shared enforced lock of the caller's `loftlock run`.
 var ErrOwnSharedLock = errors.New("the caller's job holds a shared enforced lock")
 
-// supervisorPrefix starts the command name of the process that holds the lock of `loftlock run`.
-const supervisorPrefix = "run:"
-
 // Hold has the locks of one call or open file.
 type Hold struct {
 	table       *Table
@@ -72,6 +68,8 @@ type Opener struct {
 	ThreadID uint32
 	Inode    uint64
 	IsWrite  bool
+	// IsWithinJob is the result of Hold.IsWithinJob during the call.
+	IsWithinJob bool
 }
 
 // request is one attempt to get a Hold.
@@ -85,7 +83,7 @@ type request struct {
 
 func (t *Table) newRequest(access Access) request {
 	return request{Table: t, access: access, hold: &Hold{
-		table: t, opener: Opener{access.ThreadID, access.Inode, access.IsWrite},
+		table: t, opener: Opener{ThreadID: access.ThreadID, Inode: access.Inode, IsWrite: access.IsWrite},
 		directories: make([]*cachedLock, len(access.Directories)), files: make([]*cachedLock, len(access.Files)),
 	}}
 }
@@ -266,7 +264,7 @@ func (r *request) resolveConflict(ctx context.Context, key Key) (*cachedLock, er
 	switch {
 	case isOwn && guard.Mode == loftlock.EX:
 		cached, err = r.acquireNestedLock(ctx, key, guard)
-	case isOwn && strings.HasPrefix(guard.Command, supervisorPrefix):
+	case isOwn && IsSupervisor(guard):
 		err = ErrOwnSharedLock
 	case r.access.PassesWaiters || len(dump.Waiting) == 0 || r.holdsBackWaiter(key, dump.Waiting[0]):
 		cached, err = r.tryLock(ctx, key, loftlock.IgnoreWaiters())
@@ -353,12 +351,6 @@ func (h *Hold) endCall() {
 	}
 }
 
-// IsWithinJob reports whether the caller's job has, or has had, an enforced lock on the file.
-func (h *Hold) IsWithinJob() bool {
-	isNested := func(cached *cachedLock) bool { return cached.key.Kind == nestedKind }
-	return slices.ContainsFunc(h.directories, isNested) || slices.ContainsFunc(h.files, isNested)
-}
-
 // Release ends a Hold that is not kept for a handle.
 func (h *Hold) Release() {
 	h.endCall()
@@ -367,6 +359,7 @@ func (h *Hold) Release() {
 
 // KeepForHandle ends the call, and keeps the Hold's directories until [Table.ReleaseHandle].
 func (h *Hold) KeepForHandle(handle uint64) {
+	h.opener.IsWithinJob = h.opener.IsWithinJob || h.IsWithinJob()
 	h.endCall()
 	h.table.mutex.Lock()
 	defer h.table.mutex.Unlock()

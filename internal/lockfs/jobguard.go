@@ -1,0 +1,253 @@
+package lockfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+)
+
+// The guard of an enforced lock is named after a directory entry. Its holder can give the file another entry, or replace
+// a symbolic link or a directory of the path. Before such a change the mount takes that entry's guard for the holder, in a
+// session with the holder's process ID, so that the job is exempt from it as from its own (journal/enforcement.md).
+
+// jobGuardTimeout bounds one wait for a guard, during which the caller has the kernel's locks of its directories.
+const jobGuardTimeout = 5 * time.Second
+
+// errNeedsGuard ends a change before it has begun; see guardedChange.run. As after a restart, the state of its system call is kept.
+var errNeedsGuard = fmt.Errorf("the change needs a further guard: %w", unix.ESTALE)
+
+// savedJobGuard describes a jobGuard: the guard of Entry is held for as long as Origin is.
+type savedJobGuard struct {
+	Entry  accesslock.Entry
+	Origin accesslock.JobLock
+}
+
+// jobGuard is a guard that the mount holds for a job.
+type jobGuard struct {
+	savedJobGuard
+	watch   holderWatch
+	session *session
+	locks   []*loftlock.Lock
+}
+
+// jobGuardTable has the granted guards. It is safe for concurrent use.
+type jobGuardTable struct {
+	fs *fileSystem
+	// byResource has the *jobGuard of each guard's loftlock.Resource.
+	byResource sync.Map
+}
+
+// acquireGuard precedes startGuard. A guard that is inherited in a handover has passed its barrier.
+func (t *jobGuardTable) acquireGuard(ctx context.Context, saved savedJobGuard, isInherited bool) (*jobGuard, error) {
+	fs, pid := t.fs, saved.Origin.Holder.PID
+	summary, guard, barrier := fs.accessLocks.ListGuardLocks(saved.Entry)
+	g := &jobGuard{savedJobGuard: saved, session: fs.daemon.referenceSession(fs.lifetime, pid, fs.advisory.restoreHolders)}
+	g.watch = holderWatch{fs: fs, held: saved.Origin.Resource, proxied: guard.Resource, holder: saved.Origin.Holder, yieldMode: loftlock.PR}
+	var err error
+	if g.session.PID != pid { // The job would wait for a guard of the shared session.
+		err = unix.EBUSY
+	} else if !isInherited {
+		err = g.session.waitUntilActive(ctx)
+	}
+	lock := func(member loftlock.SetMember, options ...loftlock.Option) (granted *loftlock.Lock) {
+		if err == nil {
+			granted, err = lockWithRetry(ctx, g.session.client, member.Resource, member.Mode, options...)
+		}
+		return granted
+	}
+	g.locks = []*loftlock.Lock{lock(summary), lock(guard, loftlock.InlineNotifications(), g.watch.notifyOfBlocking())}
+	if !isInherited {
+		if passed := lock(barrier); err == nil {
+			err = passed.Unlock(ctx)
+		}
+	}
+	if err != nil {
+		g.release()
+		return nil, err
+	}
+	return g, nil
+}
+
+func (g *jobGuard) release() {
+	for _, lock := range slices.Backward(g.locks) {
+		if lock != nil {
+			_ = lock.UnlockAsync() // It fails only if the lock is lost.
+		}
+	}
+	g.watch.fs.daemon.dropSession(g.session)
+}
+
+// startGuard keeps g until its origin has ended.
+func (t *jobGuardTable) startGuard(g *jobGuard) {
+	t.byResource.Store(g.watch.proxied, g)
+	ctx, cancel := context.WithCancel(t.fs.lifetime)
+	go g.watch.pollHolder(ctx, func() {
+		t.byResource.CompareAndDelete(g.watch.proxied, g)
+		g.release()
+		cancel()
+	})
+}
+
+// resolveOrigin returns the job's own lock for one that may be a jobGuard.
+func (t *jobGuardTable) resolveOrigin(origin accesslock.JobLock) accesslock.JobLock {
+	value, _ := t.byResource.Load(origin.Resource)
+	if g, isProxy := value.(*jobGuard); isProxy {
+		return g.Origin
+	}
+	return origin
+}
+
+func (t *jobGuardTable) save() (saved []savedJobGuard) {
+	for _, value := range t.byResource.Range {
+		g, _ := value.(*jobGuard)
+		saved = append(saved, g.savedJobGuard)
+	}
+	return saved
+}
+
+// restore needs sessions that have inherited the locks of saved.
+func (t *jobGuardTable) restore(saved []savedJobGuard) error {
+	for _, next := range saved {
+		g, err := t.acquireGuard(t.fs.lifetime, next, true)
+		if err != nil {
+			return fmt.Errorf("the guard of %q in inode %d for process %d: %w", next.Entry.Name, next.Entry.Inode, next.Origin.Holder.PID, err)
+		}
+		t.startGuard(g)
+	}
+	return nil
+}
+
+// guardedChange is one rename, link or removal.
+type guardedChange struct {
+	// source is the call whose access locks include those of the file's present names.
+	source *accessCall
+	// missing is set with errNeedsGuard.
+	missing *savedJobGuard
+}
+
+// run runs operation under the access locks of source, and repeats it with each guard that it has lacked. It waits for a
+// guard without any other lock, since the users of that entry may need those to finish.
+func (c *guardedChange) run(operation func() fuse.Status) fuse.Status {
+	attempt := func() fuse.Status { return c.source.run(nil, operation) }
+	table := &c.source.jobGuards
+	var guards []*jobGuard
+	status := attempt()
+	for c.missing != nil {
+		g, err := c.waitForMissingGuard()
+		if c.missing = nil; g != nil {
+			guards = append(guards, g)
+		}
+		if status = toStatus(err); err == nil {
+			status = attempt()
+		}
+	}
+	for _, g := range guards {
+		if status.Ok() {
+			table.startGuard(g)
+		} else {
+			g.release()
+		}
+	}
+	return status
+}
+
+// waitForMissingGuard returns neither a guard nor an error after a timeout, unless the entry is a directory that is in use.
+func (c *guardedChange) waitForMissingGuard() (*jobGuard, error) {
+	fs := c.source.fileSystem
+	ctx, cancel := c.source.from.newContext(fs.lifetime, false)
+	defer cancel()
+	limited, cancelLimited := context.WithTimeout(ctx, jobGuardTimeout)
+	defer cancelLimited()
+	g, err := fs.jobGuards.acquireGuard(limited, *c.missing, false)
+	if !errors.Is(err, context.DeadlineExceeded) {
+		return g, err
+	}
+	_, guard, barrier := fs.accessLocks.ListGuardLocks(c.missing.Entry)
+	for _, member := range []loftlock.SetMember{guard, barrier} {
+		dump, err := fs.queryLocks(ctx, member.Resource)
+		if err != nil {
+			return nil, cmp.Or(context.Cause(ctx), err)
+		}
+		if slices.ContainsFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
+			return !isSilentHolder(holder) && !holder.Mode.ConflictsWith(loftlock.PR) && holder.AgeSeconds > 0
+		}) {
+			return nil, unix.EBUSY
+		}
+	}
+	return nil, nil //nolint:nilnil // The next attempt finds another job's guard, or waits again for a silent node.
+}
+
+func getAccessEntry(name entryName) accesslock.Entry {
+	return accesslock.Entry{Inode: name.parent.inode, Name: name.name}
+}
+
+// requireGuard returns errNeedsGuard if origin is not nil, and its job has no guard on name.
+func (c *guardedChange) requireGuard(ctx context.Context, name entryName, origin *accesslock.JobLock) error {
+	if origin == nil {
+		return nil
+	}
+	if found, err := c.source.accessLocks.FindJobGuard(ctx, c.source.from.threadID, getAccessEntry(name)); found != nil || err != nil {
+		return err
+	}
+	c.missing = &savedJobGuard{getAccessEntry(name), c.source.jobGuards.resolveOrigin(*origin)}
+	return errNeedsGuard
+}
+
+// coverMove requires a guard on the destination of m if the caller's job has one on its source.
+func (c *guardedChange) coverMove(ctx context.Context, m move) error {
+	if c == nil || c.source.hold == nil || m.destination.parent == nil {
+		return nil
+	}
+	sources := c.source.access.Files // A link does not say from which name it is made.
+	if m.source.parent != nil {
+		sources = []accesslock.Entry{getAccessEntry(m.source)}
+	}
+	for _, entry := range sources {
+		if !c.source.hold.MayHaveJobGuard(entry) {
+			continue
+		}
+		if origin, err := c.source.accessLocks.FindJobGuard(ctx, c.source.from.threadID, entry); origin != nil || err != nil {
+			return cmp.Or(err, c.requireGuard(ctx, m.destination, origin))
+		}
+	}
+	return nil
+}
+
+// coverRemovedDirectory requires a guard on name if it leads to an empty directory, in which the caller's job has one.
+func (c *guardedChange) coverRemovedDirectory(ctx context.Context, name entryName, directory *node) error {
+	if _, hasVisible := c.source.source.listHiddenEntries(directory); hasVisible {
+		return nil // The removal fails.
+	}
+	origin, err := c.source.accessLocks.FindJobGuardIn(ctx, c.source.from.threadID, directory.inode)
+	return cmp.Or(err, c.requireGuard(ctx, name, origin))
+}
+
+// coverRemovedSymlink requires a guard on the name of link if the process of writer, whose path ends in link, has an enforced lock.
+func (c *guardedChange) coverRemovedSymlink(ctx context.Context, link *node, writer accesslock.JobLock) error {
+	fs := c.source.fileSystem
+	var listing loftlock.LockListing
+	if err := fs.runQuery(ctx, func() (err error) {
+		listing, err = fs.client.ListLocks(ctx, loftlock.LockFilter{
+			Node: writer.Holder.Node, PID: writer.Holder.PID, Lockspace: fs.lockspace, Kind: new(loftlock.Open),
+			Directories: []string{resource.AccessPrefix}, Limit: 1,
+		})
+		return err
+	}); err != nil || len(listing.Locks) == 0 {
+		return err
+	}
+	fs.mutex.Lock()
+	name := entryName{link.parent, link.name}
+	fs.mutex.Unlock()
+	return c.requireGuard(ctx, name, &writer)
+}
