@@ -18,7 +18,7 @@ from ._handle import Handle, discard_handles, wait_or_cancel
 from ._interrupts import mutex
 from ._path import Resolution, ResourceName
 from ._pathchange import PathWatch
-from ._request import Request
+from ._request import Request, join_requests
 from ._resource import Kind, Mode
 from ._steps import (
     Call,
@@ -445,16 +445,18 @@ def release_grants(grants: list[Grant], confirm: bool) -> Steps[None]:
                 grant._forget()
             if connection.close_reason:
                 return
-            confirmations = [handle.append_unlock(confirm) for handle in handles]
+            confirmations = [each for handle in handles if (each := handle.append_unlock(confirm))]
             if hold and not hold.has_grant():
                 hold.release_coverage(coverage_confirmation)
-            if not (confirm and any(confirmations)):
+            if not (confirm and confirmations):
                 connection.flush_output()
                 if connection.close_reason:
                     raise first._primary.create_loss_error()
                 confirmations = []
-        for confirmation in filter(None, confirmations):
-            yield Wait(connection, confirmation, math.inf)
+            answers = join_requests(confirmations)
+        if not answers.is_done:
+            yield Wait(connection, answers, math.inf)
+        for confirmation in confirmations:
             if not confirmation.answer:
                 raise first._primary.create_loss_error()
         while coverage_confirmation and connection.rearm_confirmation(coverage_confirmation):

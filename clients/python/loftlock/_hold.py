@@ -35,7 +35,7 @@ from ._links import LinkSearch, add_links
 from ._nameset import NameSet
 from ._options import LockOptions
 from ._path import Resolution, ResourceName, resolve_path
-from ._request import Request
+from ._request import Request, join_requests
 from ._resource import Kind, Mode
 from ._steps import Call, Steps, Wait, run_steps
 from ._volume import is_boot_id_replaced, read_boot_id
@@ -117,6 +117,7 @@ class Hold:
             symlinks = resolution.symlinks
             while len(self.requests) < len(resolution.names):
                 if not resolution.path or (yield from self._begin_file(resolution)):
+                    yield from self._try_remaining_names(resolution)
                     for name in resolution.names[len(self.requests) :]:
                         yield from self._acquire_name_or_link(name)
                 yield from self._revalidate_caches()
@@ -162,6 +163,26 @@ class Hold:
         yield from self._release_names(0)
         yield from intentions.resolve_conflicts(self)
         return False
+
+    def _try_remaining_names(self, resolution: Resolution) -> Steps[None]:
+        """Request the remaining names in one round trip, and keep those before the first conflict.
+
+        A name is then briefly held out of order. That could fail two try-locks at once, or the
+        flock(2) of the file's holder on a mount, or cause a needless callback.
+        """
+        start = len(self.requests)
+        is_unsafe = (
+            self.is_try or self.options.has_callback or resolution.volume.loftlock_mountpoint
+        )
+        if len(resolution.names) - start < 2 or is_unsafe:
+            return
+        requests = [self._append_request(name, True) for name in resolution.names[start:]]
+        with mutex:
+            answers = join_requests(requests)
+        yield from self.wait_for_batch(answers)
+        for index, request in enumerate(requests, start):
+            if not request.handles:
+                return (yield from self._release_names(index))
 
     def extend_intentions(
         self, grant: Grant, mode: Mode, is_try: bool, deadline: float
@@ -413,7 +434,7 @@ class Hold:
         connection = self.connection
         needs_barrier = bool(self.resolution.volume.loftlock_mountpoint)
         while True:
-            request = self._append_request(name)
+            request = self._append_request(name, self.is_try)
             interval = max(self.poll_interval, _MIN_CHECK_INTERVAL)
             while (check_time := time.monotonic() + interval) < self.deadline:
                 if (yield Wait(connection, request, check_time)):
@@ -443,7 +464,7 @@ class Hold:
             else:
                 raise error
 
-    def _append_request(self, name: ResourceName) -> LockRequest:
+    def _append_request(self, name: ResourceName, is_try: bool) -> LockRequest:
         if sent := self.sent_request:
             self.requests.append(sent)
             self.sent_request = None
@@ -455,7 +476,7 @@ class Hold:
             listeners += [grant._run_callback for grant in self.grants]
         request = LockRequest(connection, self.name, list(modes.values()), listeners)
         self.requests.append(request)
-        flags = options.flags | (_wire.FLAG_TRY if self.is_try else 0)
+        flags = options.flags | (_wire.FLAG_TRY if is_try else 0)
         if connection.holds:  # _check_self_deadlock needs the ticket.
             flags |= _wire.FLAG_REPORT_QUEUED
         lockspace = self._job_lockspaces.get(name.name, name.lockspace)

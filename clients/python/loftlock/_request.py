@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
 from . import _wire
@@ -46,6 +46,27 @@ class Request:
     def has_accepted_grant(self) -> bool:
         """Return whether `accept_grant` has taken effect, even if it was interrupted."""
         return False
+
+
+def join_requests(requests: Sequence[Request]) -> Request:
+    """Return a request that is done once all `requests` are. The caller holds the mutex.
+
+    Between separate waits, an answer would wake the reader thread.
+    """
+    if len(requests) == 1:
+        return requests[0]
+    joined, pending = Request(), list(requests)
+
+    def finish_if_done() -> None:
+        while pending and pending[-1].is_done:
+            pending.pop()
+        if not pending:
+            joined.finish(b"")
+
+    for request in requests:
+        request.wakers.append(finish_if_done)
+    finish_if_done()
+    return joined
 
 
 class GrantedLock(Protocol):

@@ -154,6 +154,22 @@ class PathTest(ClusterTestCase):
         self.assert_conflict("b/comp", True)
         self.assert_conflict("a/comp", False)
 
+    def test_waiter_for_middle_name_holds_only_earlier_names(self):
+        Path("scene").touch()
+        path = f"{self.root}/scene"
+        resolution = resolve_path(os.fsencode(path), b"", read_boot_id(), False)
+        names = [name.name for name in resolution.names]
+
+        def count_entries(key):
+            return [len(self.second.get_locks(name)[key]) for name in names]
+
+        with Lock(names[2], client=self.second):
+            waiter = self.executor.submit(FileLock(path, TIMEOUT, client=self.first).acquire)
+            wait_until(lambda: count_entries("waiting") == [0, 0, 1, 0], "it waits for the entry")
+            wait_until(lambda: count_entries("granted") == [1, 1, 1, 0], "the inode is free")
+        waiter.result(TIMEOUT)
+        self.assertEqual(count_entries("granted"), [1, 1, 1, 1])
+
     def test_waiter_for_another_spelling_notifies_holder(self):
         FileLock(
             "a/comp", client=self.first, on_blocking=lambda grant, _: grant.release()
