@@ -286,7 +286,8 @@ class ReleaseCoroutine(Coroutine[Any, Any, None]):
                 future = self.send(None)
             except StopIteration:
                 raise error from None
-            future.cancel()  # as a task does before it raises CancelledError
+            if future is not None:  # See _yield_to_loop.
+                future.cancel()  # as a task does before it raises CancelledError
         return self._coroutine.throw(error, *details)
 
     def close(self) -> None:
