@@ -49,8 +49,18 @@ mkdir -p "$STAGE/man" "$output_directory"
 gzip -9 --no-name "$STAGE"/man/*
 
 run_host_go install "github.com/goreleaser/nfpm/v2/cmd/nfpm@v$nfpm_version"
+configurations=(packaging/nfpm.yaml packaging/nfpm-library.yaml)
+if [[ $GOARCH != "$(go env GOHOSTARCH)" && -z ${CC:-} ]]; then
+	echo "the packages lack the C library: CC names no compiler for $GOARCH" >&2
+	unset 'configurations[1]'
+fi
+cat "${configurations[@]}" >"$STAGE/nfpm.yaml"
+declare -Ar library_directories=([deb-amd64]=lib/x86_64-linux-gnu [deb-arm64]=lib/aarch64-linux-gnu [rpm-amd64]=lib64 [rpm-arm64]=lib64)
 for format in deb rpm; do
-	"$STAGE/nfpm" package --config packaging/nfpm.yaml --packager "$format" --target "$STAGE" >&2
+	export LIBDIR=/usr/${library_directories[$format-$GOARCH]}
+	((${#configurations[@]} == 1)) ||
+		make -s -C clients/c install PREFIX=/usr DESTDIR="$STAGE/library" BUILD_DIRECTORY="$STAGE/build" CFLAGS=-O2 LDFLAGS=-s >&2
+	"$STAGE/nfpm" package --config "$STAGE/nfpm.yaml" --packager "$format" --target "$STAGE" >&2
 	package=$(basename "$STAGE"/*."$format")
 	mv "$STAGE/$package" "$output_directory"
 	echo "$output_directory/$package"

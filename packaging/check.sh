@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs each package into a temporary root directory, checks it and removes it.
-# It needs root, dpkg, rpm and mandoc, and changes nothing outside that directory.
+# It needs root, dpkg, rpm, mandoc, pkg-config and a C++ compiler, and changes nothing outside that directory.
 # Usage: packaging/check.sh PACKAGE...
 set -Eeuo pipefail
 
@@ -8,6 +8,21 @@ set -Eeuo pipefail
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 trap 'echo "check failed: $BASH_COMMAND" >&2' ERR
+
+# check_library VERSION builds and runs a program with the installed C library.
+check_library() {
+	local -x PKG_CONFIG_SYSROOT_DIR=$root PKG_CONFIG_LIBDIR
+	local flags
+	PKG_CONFIG_LIBDIR=$(dirname "$(find "$root/usr" -name loftlock.pc)")
+	[[ $(pkg-config --modversion loftlock) == "$1" ]]
+	read -ra flags < <(pkg-config --cflags --libs loftlock)
+	c++ -std=c++17 -o "$work_directory/program" -x c++ - "${flags[@]}" <<-'EOF'
+		#include <loftlock.hpp>
+		int main() try { loftlock::Client client; return 1; } catch (const loftlock::Error &error) { return error.get_status() != LOFTLOCK_UNAVAILABLE; }
+	EOF
+	LD_LIBRARY_PATH=${PKG_CONFIG_LIBDIR%/*} LOFTLOCK_SOCKET=$work_directory/missing.sock "$work_directory/program"
+	chroot "$root" /usr/bin/loftlock library-helper --help | grep -F 'the C library'
+}
 
 # check_installation VERSION checks the files under $root.
 check_installation() {
@@ -21,6 +36,7 @@ check_installation() {
 	"$root/usr/bin/loftlock" cluster up --help | grep -F -- --nodes
 	[[ -x $root/sbin/mount.fuse.loftlock ]]
 	chroot "$root" /usr/bin/loftlock mount-helper /a /b -f -n -o rw -t fuse.loftlock
+	check_library "$1"
 
 	bash -c 'source "$0" && complete -p loftlock' "$root/usr/share/bash-completion/completions/loftlock" >/dev/null
 	grep -q '^#compdef loftlock' "$root"/usr/share/zsh/*/_loftlock
@@ -68,6 +84,6 @@ for package in "$@"; do
 	echo 'root:x:0:' >"$root/etc/group"
 	echo 'root:x:0:0::/:' >"$root/etc/passwd"
 	"check_${package##*.}" "$(realpath "$package")"
-	[[ ! -e $root/usr/bin/loftlock && ! -e $root/usr/share/loftlock ]]
+	[[ ! -e $root/usr/bin/loftlock && ! -e $root/usr/share/loftlock && -z $(find "$root/usr" -name 'libloftlock*') ]]
 	echo "$package installs, runs and uninstalls"
 done

@@ -99,20 +99,8 @@ func TestClientThatCannotReplayLosesOnlyItsLease(t *testing.T) {
 	}
 }
 
-func createMemoryDirectory(t *testing.T) string {
-	t.Helper()
-	var fileSystem unix.Statfs_t
-	if unix.Statfs("/dev/shm", &fileSystem) != nil || fileSystem.Type != unix.TMPFS_MAGIC {
-		t.Skip("the test needs tmpfs on /dev/shm")
-	}
-	directory, err := os.MkdirTemp("/dev/shm", "loftlock-test-") //nolint:usetesting // TempDir may be on a disk.
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, os.RemoveAll(directory)) })
-	return directory
-}
-
 func TestReplayAwaitsOnlyClientsWithLocks(t *testing.T) {
-	c := startCluster(t, localcluster.Options{Directory: createMemoryDirectory(t)})
+	c := startCluster(t, localcluster.Options{Directory: clustertest.CreateMemoryDirectory(t)})
 	target := newResource("/held")
 	idle := c.startHolder(3, newResource("/released"))
 	idle.waitForGrant()

@@ -58,7 +58,7 @@ func TestClientThatIsStoppedDuringARestartKeepsItsLock(t *testing.T) {
 	clustertest.RequireSocketDiagnostics(t)
 	for _, isKilled := range []bool{false, true} {
 		t.Run(fmt.Sprint("killed=", isKilled), func(t *testing.T) {
-			c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout, Directory: createMemoryDirectory(t)})
+			c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout, Directory: clustertest.CreateMemoryDirectory(t)})
 			target := newResource("/held")
 			holder := c.startHolder(3, target)
 			sequence := holder.waitForGrant()
@@ -86,7 +86,7 @@ func TestClientThatIsStoppedDuringARestartKeepsItsLock(t *testing.T) {
 
 func TestClientThatIsStoppedJustBeforeACrashKeepsItsLock(t *testing.T) {
 	knownissue.AllowFailure(t, "the stopped holder has lost its lock")
-	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout, Directory: createMemoryDirectory(t)})
+	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout, Directory: clustertest.CreateMemoryDirectory(t)})
 	holder := c.startHolder(3, newResource("/held"))
 	holder.waitForGrant()
 	holder.pause()
@@ -117,7 +117,7 @@ func TestLocksThatChangedAfterSavingAreNotReplayed(t *testing.T) {
 }
 
 func checkChangeAfterSaving(t *testing.T, isRelease bool) {
-	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout, Directory: createMemoryDirectory(t)})
+	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout, Directory: clustertest.CreateMemoryDirectory(t)})
 	client := c.dialRaw(helloFrame, encodeLockRequest(1, "/first", resource.EX))
 	client.requireEvent(wire.EventGranted)
 	change, expectedCount := encodeLockRequest(2, "/second", resource.EX), 1
@@ -237,7 +237,7 @@ func TestLateReplayUndoesWhatThePreviousDaemonMissed(t *testing.T) {
 // restartUnderProxy returns once the new daemon of node 3 keeps the lock of a stopped holder.
 func restartUnderProxy(t *testing.T) (*testCluster, *holderProcess) {
 	clustertest.RequireSocketDiagnostics(t)
-	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout, Directory: createMemoryDirectory(t)})
+	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout, Directory: clustertest.CreateMemoryDirectory(t)})
 	holder := c.startHolder(3, newResource("/held"))
 	holder.waitForGrant()
 	holder.pause()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
 
 func TestRestartOfAllNodesKeepsDirectorySplit(t *testing.T) {
@@ -18,7 +19,7 @@ func TestRestartOfAllNodesKeepsDirectorySplit(t *testing.T) {
 	}
 	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
 		t.Run(signal.String(), func(t *testing.T) {
-			c := startCluster(t, localcluster.Options{Directory: createMemoryDirectory(t)})
+			c := startCluster(t, localcluster.Options{Directory: clustertest.CreateMemoryDirectory(t)})
 			clients := []*loftlock.Client{c.dial(1), c.dial(2)}
 			var locks []*loftlock.Lock
 			for index := range fileCount {

@@ -95,7 +95,8 @@ func TestLocksAndWaitersOutlastRestarts(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, localcluster.Options{}))
 	d, waiter := f.startDriver(), f.startDriver()
-	sequence := d.expect(statusOK, "path 0 flags=1 EX %s", f.getPath("file"))
+	d.expect(statusOK, "path 0 flags=1 EX %s", f.getPath("file"))
+	sequence := f.getLocks("file").Granted[0].Sequence
 	d.expect(statusOK, "paths 1 EX first second")
 	waiter.send("path 0 PR %s", f.getPath("file"))
 	f.waitForWaiter("file")
@@ -128,7 +129,7 @@ func TestLocksAndWaitersOutlastRestarts(t *testing.T) {
 func TestStoppedHostKeepsItsLocksThroughACrash(t *testing.T) {
 	t.Parallel()
 	clustertest.RequireSocketDiagnostics(t)
-	f := newFixture(t, startCluster(t, localcluster.Options{}))
+	f := newFixture(t, startCluster(t, localcluster.Options{Directory: clustertest.CreateMemoryDirectory(t)}))
 	d := f.startDriver()
 	d.expect(statusOK, "path 0 EX file")
 	requireSuccess(t, unix.Kill(d.pid, unix.SIGSTOP))

@@ -41,8 +41,20 @@ func TestMain(m *testing.M) {
 	if prefix, err = os.MkdirTemp("", "libloftlock"); err != nil {
 		panic(err)
 	}
-	defer func() { _ = os.RemoveAll(prefix) }()
-	m.Run()
+	// The helper inherits neither GORACE nor a standard error.
+	script := fmt.Sprintf("#!/bin/sh\nGORACE='log_path=%s/race atexit_sleep_ms=0' exec \"$LOFTLOCK_RACE_PROGRAM\" \"$@\"\n", prefix)
+	if err := os.WriteFile(prefix+"/race-helper", []byte(script), 0o755); err != nil {
+		panic(err)
+	}
+	exitCode := m.Run()
+	reportPaths, _ := filepath.Glob(prefix + "/race.*")
+	for _, path := range reportPaths {
+		report, _ := os.ReadFile(path)
+		fmt.Printf("a helper has reported:\n%s", report)
+		exitCode = 1
+	}
+	_ = os.RemoveAll(prefix)
+	os.Exit(exitCode)
 }
 
 func requireSuccess(t testing.TB, errs ...error) {
@@ -138,6 +150,9 @@ func (f *fixture) newCommand(program string, arguments ...string) *exec.Cmd {
 	command.Dir = f.directory
 	command.Env = append(os.Environ(), "LOFTLOCK_SOCKET="+f.cluster.GetSocketPath(hostNode), "LOFTLOCK_PROGRAM="+f.cluster.GetBinary(),
 		"TSAN_OPTIONS=halt_on_error=1 atexit_sleep_ms=0")
+	if clustertest.IsRaceEnabled() {
+		command.Env = append(command.Env, "LOFTLOCK_PROGRAM="+prefix+"/race-helper", "LOFTLOCK_RACE_PROGRAM="+f.cluster.GetBinary())
+	}
 	return command
 }
 
@@ -297,7 +312,7 @@ func (d *driver) waitUntil(expected int, line string) (number uint64) {
 func (d *driver) findHelper() int {
 	paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
 	for _, path := range paths {
-		if line, _ := os.ReadFile(path); bytes.HasPrefix(line, fmt.Appendf(nil, "loftlock\x00library-helper\x001\x00%d\x00", d.pid)) {
+		if line, _ := os.ReadFile(path); bytes.Contains(line, fmt.Appendf(nil, "\x00library-helper\x001\x00%d\x00", d.pid)) {
 			pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(path)))
 			return pid
 		}

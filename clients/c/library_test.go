@@ -21,7 +21,7 @@ import (
 
 func TestLibrary(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, localcluster.Options{})
+	cluster := startCluster(t, localcluster.Options{Settings: map[string]any{"deadlock_timeout": "1s"}})
 	for name, test := range map[string]func(*fixture){
 		"Modes": testModes, "Spellings": testSpellings, "Options": testOptions, "Sets": testSets, "Waits": testWaits,
 		"Conversions": testConversions, "Blocking": testBlocking, "PathChange": testPathChange, "Tree": testTree,

@@ -39,7 +39,7 @@ func openHostLink(hostPID int) (*hostLink, error) {
 		return nil, errors.Join(errors.New("only the C library starts this command"), err)
 	}
 	h := &hostLink{socket: socket, closed: make(chan struct{}), alive: make(chan struct{}, 1), connections: make(chan attachedMessage, 1)}
-	h.ended, h.markEnded = context.WithCancel(context.Background()) //nolint:gosec // readMessages calls it.
+	h.ended, h.markEnded = context.WithCancel(context.Background())
 	h.markClosed = sync.OnceFunc(func() { close(h.closed) })
 	// A child that was forked without the C library's handlers keeps the socket open after the host's exit.
 	if process, err := unix.PidfdOpen(hostPID, 0); err == nil {
