@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -565,27 +564,11 @@ func TestReplayOfAFullNode(t *testing.T) {
 	if clustertest.IsRaceEnabled() && !*runsOverloadTests {
 		t.Skip("pass -overload to run it with the race detector")
 	}
-	const lockCount, maxPendingCount, framesPerShot = 1_250_000, 4096, 250
+	const lockCount = fullNodeLockCount
 	// It is not parallel, since it would take the CPU from the tests that depend on timeouts.
 	c := &testCluster{clustertest.Start(t, localcluster.Options{NodeCount: 5, MemoryCap: 1500 << 20}), t}
 	client := c.dial(5)
-	getFrame := func(index int) loftlock.Resource {
-		return newResource(fmt.Sprintf("/shows/a/shot%d/beauty.%04d.exr", index/framesPerShot, index%framesPerShot))
-	}
-	var grants sync.WaitGroup
-	slots := make(chan struct{}, maxPendingCount)
-	for index := range lockCount {
-		slots <- struct{}{}
-		grants.Add(1)
-		_, err := client.LockAsync(getFrame(index), loftlock.PR, func(result loftlock.Result) {
-			if <-slots; result.Err != nil {
-				t.Error(result.Err)
-			}
-			grants.Done()
-		})
-		c.require(err)
-	}
-	grants.Wait()
+	fillNode(t, client, getFrame)
 	knownissue.Logf(t, "the first daemon has used %.2f s of CPU to get the locks", c.getNodeStatus(5).Process.CPUSeconds)
 	for _, stopDaemon := range []func(int) error{c.TerminateNode, c.KillNode, c.TerminateNode, c.KillNode} {
 		startTime := time.Now()

@@ -2,9 +2,11 @@ package localcluster
 
 import (
 	"errors"
+	"io"
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 )
 
 // ErrNoProxies is returned by the network faults of a cluster without Options.UseProxies.
@@ -50,6 +52,13 @@ func (c *Cluster) IsolateNode(number int) error {
 	return c.Partition([]int{number}, others)
 }
 
+// SetRoundTrip delays the connections that nodes first and second open from now on, so that a round trip takes roundTrip longer.
+func (c *Cluster) SetRoundTrip(first, second int, roundTrip time.Duration) error {
+	return c.network.update(func(n *network) {
+		n.roundTrips[direction{first, second}], n.roundTrips[direction{second, first}] = roundTrip, roundTrip
+	})
+}
+
 // Heal unblocks all links. Stalled bytes are then delivered, as TCP would deliver them.
 func (c *Cluster) Heal() error {
 	return c.network.update(func(n *network) { clear(n.isBlocked) })
@@ -82,6 +91,7 @@ type network struct {
 	listeners   map[int]*net.TCPListener
 	connections map[*proxiedConnection]struct{}
 	isBlocked   map[direction]bool
+	roundTrips  map[direction]time.Duration
 	isClosed    bool
 }
 
@@ -89,6 +99,7 @@ type proxiedConnection struct {
 	// direction leads from the node that connected to the node that listens.
 	direction direction
 	sockets   []*net.TCPConn
+	roundTrip time.Duration
 	isReset   bool
 }
 
@@ -98,6 +109,7 @@ func newNetwork(nodes []*node) *network {
 		listeners:   make(map[int]*net.TCPListener),
 		connections: make(map[*proxiedConnection]struct{}),
 		isBlocked:   make(map[direction]bool),
+		roundTrips:  make(map[direction]time.Duration),
 	}
 	n.changed.L = &n.mutex
 	for _, node := range nodes {
@@ -172,6 +184,8 @@ func (n *network) serveConnection(sourceSocket *net.TCPConn, target *node) {
 		!n.waitUntilOpen(connection, inbound) {
 		return
 	}
+	_ = n.update(func(n *network) { connection.roundTrip = n.roundTrips[outbound] })
+	time.Sleep(connection.roundTrip)
 	targetSocket, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(target.listenAddress))
 	if err != nil || !n.addSocket(connection, targetSocket) {
 		return
@@ -206,9 +220,14 @@ func (n *network) waitUntilOpen(connection *proxiedConnection, link direction) b
 
 // copyBytes forwards one direction of connection, and finally its end.
 func (n *network) copyBytes(connection *proxiedConnection, link direction, source, target *net.TCPConn) {
-	buffer := make([]byte, 16<<10)
+	buffer, reader := make([]byte, chunkLength), io.Reader(source)
+	if connection.roundTrip > 0 {
+		delayed := startDelayedReader(source, connection.roundTrip/2)
+		defer close(delayed.stopped)
+		reader = delayed
+	}
 	for {
-		length, readErr := source.Read(buffer)
+		length, readErr := reader.Read(buffer)
 		if !n.waitUntilOpen(connection, link) {
 			return
 		}
