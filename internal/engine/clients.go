@@ -17,7 +17,7 @@ func (e *Engine) OpenSession(pid int32, command string) (SessionID, error) {
 func (e *Engine) SetSessionPID(id SessionID, pid int32) { e.requester.SetSessionPID(id, pid) }
 
 // AllowDrainReclaim makes the node ask for all reclaimable locks of a session while it drains.
-func (e *Engine) AllowDrainReclaim(id SessionID) { e.requester.AllowDrainReclaim(id) }
+func (e *Engine) AllowDrainReclaim(id SessionID) { e.requester.Reclaimer.AllowDrainReclaim(id) }
 
 // CloseSession withdraws a client's requests and releases its locks. The session gets no further event.
 func (e *Engine) CloseSession(id SessionID) { e.requester.CloseSession(id) }
@@ -61,7 +61,7 @@ func (e *Engine) DumpRanges(
 
 // GetCachedLocation returns the nodes to which a request for a name would be sent now.
 func (e *Engine) GetCachedLocation(lockspace, name []byte) wire.Location {
-	return e.requester.GetCachedLocation(lockspace, name)
+	return e.requester.Inspector.GetCachedLocation(lockspace, name)
 }
 
 // Remaster moves, pins or unpins the group of a name. The engine calls finish exactly once.
@@ -72,7 +72,7 @@ func (e *Engine) Remaster(action string, lockspace, name []byte, nodeNumber uint
 // ListLocks does one step of a listing of the locks of the node's clients. It also works on a suspended node.
 func (e *Engine) ListLocks(cursor int, filter *wire.LockFilter, collector requester.LockCollector) (nextCursor int) {
 	e.startBackgroundStep()
-	return e.requester.ListLocks(cursor, filter, collector)
+	return e.requester.Inspector.ListLocks(cursor, filter, collector)
 }
 
 // FinishReplay says that each client of the node's predecessor has ended its replay or has exited.
@@ -83,7 +83,7 @@ func (e *Engine) IsReplayFinished() bool { return e.requester.Replayer.IsFinishe
 
 // AppendReplays appends the replay of a session's locks and requests to frames, unless that exceeds maxLength.
 func (e *Engine) AppendReplays(frames []byte, id SessionID, maxLength int) (result []byte, isComplete bool) {
-	return e.requester.AppendReplays(frames, id, maxLength)
+	return e.requester.Inspector.AppendReplays(frames, id, maxLength)
 }
 
 // CountSeals returns the number of seal locks that the node holds.
@@ -94,15 +94,17 @@ func (e *Engine) ListSeals() map[string]resource.Filter { return e.requester.Lis
 
 // RestoreSeals takes seals that the predecessor held at its exit. It is called at most once, before the first replay.
 func (e *Engine) RestoreSeals(filters map[string]resource.Filter, replayedMembers ReplayedMembers) {
-	e.requester.RestoreSeals(filters, replayedMembers)
+	e.requester.Replayer.RestoreSeals(filters, replayedMembers)
 }
 
 // ListReplayedMembers returns the second argument of the successor's RestoreSeals.
-func (e *Engine) ListReplayedMembers() ReplayedMembers { return e.requester.ListReplayedMembers() }
+func (e *Engine) ListReplayedMembers() ReplayedMembers {
+	return e.requester.Replayer.ListReplayedMembers()
+}
 
 // DescribeRequest returns the lock that a request waits for, without its age, or nil if the request is unknown.
 func (e *Engine) DescribeRequest(id SessionID, requestID uint32) *wire.ListedLock {
-	return e.requester.DescribeRequest(id, requestID)
+	return e.requester.Inspector.DescribeRequest(id, requestID)
 }
 
 // TakeServiceLeaseDemand reports whether the node has served a request, since the last call, that a service lease makes faster.

@@ -16,12 +16,12 @@ func (e *Engine) ListGroupCopies() []master.CopyDescription { return e.master.Li
 
 // FindRequestOfLock returns the unanswered request, not withdrawn, that has been sent for a lock of this node.
 func (e *Engine) FindRequestOfLock(lockID uint32) (id SessionID, requestID uint32, isFound bool) {
-	return e.requester.FindRequestOfLock(lockID)
+	return e.requester.Inspector.FindRequestOfLock(lockID)
 }
 
 // CheckAccounting returns an error if a counter disagrees with the records. It visits every record.
 func (e *Engine) CheckAccounting() error {
-	return errors.Join(e.requester.CheckAccounting(), e.master.CheckAccounting(), e.directory.CheckAccounting())
+	return errors.Join(e.requester.Inspector.CheckAccounting(), e.master.CheckAccounting(), e.directory.CheckAccounting())
 }
 
 // GetWatermarks returns the node's memory thresholds.
@@ -44,10 +44,12 @@ func (e *Engine) CountSpareBytes() int64 {
 func (e *Engine) CountDelegatedGrants() uint64 { return e.requester.Counters.DelegatedGrantCount }
 
 // IsUnconfirmed reports whether a master may still have a stronger mode for a handle than its client has.
-func (e *Engine) IsUnconfirmed(handle uint32) bool { return e.requester.IsUnconfirmed(handle) }
+func (e *Engine) IsUnconfirmed(handle uint32) bool {
+	return e.requester.Inspector.IsUnconfirmed(handle)
+}
 
 // IsSessionEnding reports whether a master may still have a lock of a closed session.
-func (e *Engine) IsSessionEnding(id SessionID) bool { return e.requester.IsSessionEnding(id) }
+func (e *Engine) IsSessionEnding(id SessionID) bool { return e.requester.Inspector.IsSessionEnding(id) }
 
 // HasMovingGroups reports whether any of the node's copies is being moved or rebuilt.
 func (e *Engine) HasMovingGroups() bool { return e.master.HasTransitions() }

@@ -330,7 +330,7 @@ func TestClosedSessionWithdrawsItsBatch(t *testing.T) {
 		successor.CloseSession(1)
 		successor.FinishReplay()
 		c.advanceTime(time.Second)
-		if err := successor.requester.CheckAccounting(); err != nil || !successor.IsReplayFinished() || successor.requester.Counters.ClientLocks != 0 {
+		if err := successor.requester.Inspector.CheckAccounting(); err != nil || !successor.IsReplayFinished() || successor.requester.Counters.ClientLocks != 0 {
 			t.Errorf("isSent %t: %d locks remain, and IsReplayFinished is %t: %v",
 				isSent, successor.requester.Counters.ClientLocks, successor.IsReplayFinished(), err)
 		}

@@ -49,7 +49,7 @@ func (e *Engine) Run() time.Duration {
 		host.Loads.Suspects = host.Network.SuspectedServers
 		e.directory.RerouteResults()
 		e.master.RetrySilentWaits()
-		e.requester.ResumeHeldBackGroups()
+		e.requester.UnsentStores.ResumeHeldBackGroups()
 	}
 	isBusy := false
 	if host.CanServe() {
@@ -66,7 +66,7 @@ func (e *Engine) Run() time.Duration {
 	case !host.CanServe():
 		return e.nextHousekeepingAt
 	}
-	deadline := e.requester.GetNextDeadline(host.Network.GetNextDeadline(e.nextHousekeepingAt))
+	deadline := e.requester.Backoffs.GetNextDeadline(host.Network.GetNextDeadline(e.nextHousekeepingAt))
 	return e.queries.GetNextDeadline(e.deadlocks.GetNextDeadline(deadline))
 }
 
@@ -109,10 +109,10 @@ func (e *Engine) runHousekeeping() {
 			e.rebalancer.RunHousekeeping()
 		}
 		e.requester.RetryRefused()
-		e.requester.RepeatInquiries()
-		e.requester.RepeatProtections()
-		e.requester.TrimUnsentStores()
-		e.requester.ScheduleReclaim(!e.hasExcessIdleState())
+		e.requester.Inquirer.RepeatInquiries()
+		e.requester.Protector.RepeatProtections()
+		e.requester.UnsentStores.TrimUnsentStores()
+		e.requester.Reclaimer.ScheduleReclaim(!e.hasExcessIdleState())
 	}
 	host.UpdateShardAcceptance()
 	host.UpdateReserve(e.recovery.CountRecovering() > 0)

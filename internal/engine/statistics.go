@@ -74,7 +74,7 @@ func (e *Engine) GetStatistics() wire.EngineStatistics {
 		UnmasteredCount:           int64(e.directory.CountUnmastered()),
 		RecoveryNanoseconds:       int64(e.recovery.Duration),
 		TakeoverCount:             e.directory.TakeoverCount,
-		AwaitedGroups:             int64(e.requester.CountAwaitedGroups()),
+		AwaitedGroups:             int64(e.requester.Inquirer.CountAwaitedGroups()),
 		PartialGroups:             int64(e.master.CountPartial()),
 		ParkedRequests:            int64(e.master.CountSilentWaits()),
 		HotGroups:                 e.rebalancer.ListHotGroups(),

@@ -51,20 +51,20 @@ func (e *Engine) listForegroundTasks(turns *turnOrder) {
 	if turns.takeTurn(links.CanResumeInput()) {
 		links.ResumeInput()
 	}
-	if turns.takeTurn(r.CanFireTimers()) {
-		r.FireTimers()
+	if turns.takeTurn(r.Backoffs.CanFireTimers()) {
+		r.Backoffs.FireTimers()
 	}
 	if turns.takeTurn(r.CanResumeGroups()) {
 		r.ResumeGroups()
 	}
-	if turns.takeTurn(r.CanSendInquiries()) {
-		r.SendInquiries()
+	if turns.takeTurn(r.Inquirer.CanSendInquiries()) {
+		r.Inquirer.SendInquiries()
 	}
 	if turns.takeTurn(r.Replayer.CanSubmit()) {
 		r.Replayer.Submit()
 	}
-	if turns.takeTurn(r.CanResumeExpedited()) {
-		r.ResumeExpedited()
+	if turns.takeTurn(r.Collector.CanResumeExpedited()) {
+		r.Collector.ResumeExpedited()
 	}
 	if turns.takeTurn(e.directory.CanReleaseResults()) {
 		e.directory.ReleaseResults()
@@ -125,8 +125,8 @@ func (e *Engine) listBackgroundTasks(turns *turnOrder) {
 	if turns.takeTurn(d.CanPlace()) {
 		d.Place()
 	}
-	if turns.takeTurn(r.CanResumeCollections()) {
-		r.ResumeCollections()
+	if turns.takeTurn(r.Collector.CanResumeCollections()) {
+		r.Collector.ResumeCollections()
 	}
 	if turns.takeTurn(m.CanResumeAccepted()) {
 		m.ResumeAccepted()
@@ -149,8 +149,8 @@ func (e *Engine) listBackgroundTasks(turns *turnOrder) {
 	if turns.takeTurn(e.queries.CanContinue()) {
 		e.queries.Continue()
 	}
-	if turns.takeTurn(r.CanReclaim()) {
-		r.Reclaim()
+	if turns.takeTurn(r.Reclaimer.CanReclaim()) {
+		r.Reclaimer.Reclaim()
 	}
 	if turns.takeTurn(e.rebalancer.CanSweep()) {
 		e.rebalancer.Sweep()

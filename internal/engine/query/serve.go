@@ -148,7 +148,7 @@ func (s *Service) handleDescribe(sender view.MemberID, message peer.Describe) {
 		s.relayDescribe(sender, message)
 		return
 	}
-	details := s.requester.DescribeLock(&message)
+	details := s.requester.Inspector.DescribeLock(&message)
 	network.Send(s.Network, sender, peer.Description{
 		Token: message.Token, EntryIndex: message.EntryIndex, LockDetails: details, Worker: message.Worker,
 	})

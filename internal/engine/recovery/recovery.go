@@ -46,7 +46,7 @@ func New(host *node.Node, r *requester.Requester, m *master.Master, d *directory
 func (r *Recovery) ApplyView(next *view.View) {
 	previous, previousServiceEpoch := r.View, r.ServiceEpoch
 	r.master.PrepareView(next)
-	r.requester.PrepareView(next)
+	r.requester.UnsentStores.PrepareView(next)
 	hasRemoved := r.SetView(next)
 	r.Loads.SetMembers(next.Members)
 	if r.ServiceEpoch != previousServiceEpoch && !r.IsWorker && !r.Network.IsDemoted(r.Self) {

@@ -117,7 +117,7 @@ func (r *Requester) storeInBinding(bindingCell arena.Cell, request *lockRequest)
 func (r *Requester) recordRefusal(limit peer.Limit, member view.MemberID, minMilliseconds uint16) failure {
 	r.Counters.RefusedCount++
 	if limit != peer.LimitResource {
-		r.reclaim.wasRefused = true
+		r.Reclaimer.interval.wasRefused = true
 	}
 	return failure{
 		status:            wire.StatusMemoryLimit,
@@ -134,10 +134,4 @@ var limitDescriptions = [...]string{
 	peer.LimitDirectory: "node %d has no memory under its memory_cap for the directory entry",
 	peer.LimitParking:   "node %d has no memory under its memory_cap for a request that must wait for other nodes",
 	peer.LimitCluster:   "node %d has found no node with memory under its memory_cap to master the resource",
-}
-
-// reserveHeapCells is reserveCells for state on the Go heap.
-func (r *Requester) reserveHeapCells(cellCount int) {
-	r.Memory.RequesterCells += cellCount
-	r.Cells.ReserveHeap(cellCount)
 }

@@ -13,56 +13,8 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// findAddressedLock returns the lock that a master's message names, with its
-// group. It returns nil unless the message has the generation that the
-// requester now follows: the requester repeats its requests to each new master,
-// which answers them all again.
-func (r *Requester) findAddressedLock(address peer.LockAddress) (*lockRecord, arena.Cell) {
-	if lock := r.findLock(address.LockID); lock != nil {
-		groupCell := r.getLockBinding(lock).group
-		group := r.Groups.Get(groupCell)
-		if isCurrentReference(address.Reference, group, r.getLocationOf(group)) {
-			return lock, groupCell
-		}
-	}
-	return nil, 0
-}
-
 func isCurrentReference(reference peer.Reference, group *store.Group, location *locationRecord) bool {
 	return location.state == locationKnown && getReference(group, location) == reference
-}
-
-// findPendingRequest returns the request of which lock is the first that is not granted, or nil.
-func (r *Requester) findPendingRequest(lock *lockRecord) *requestRecord {
-	if lock == nil || !lock.has(lockHasRequest) {
-		return nil
-	}
-	request := r.getRequest(lock.parent)
-	if r.getLock(r.getDetail(request.detail).locks[request.grantedCount]) != lock {
-		return nil
-	}
-	return request
-}
-
-// findAddressedRequest returns the request that waits, in the given state, for the addressed lock, with its group.
-func (r *Requester) findAddressedRequest(address peer.LockAddress, state requestState) (cell, groupCell arena.Cell) {
-	var chain requestChain
-	if !r.loadAddressedChain(&chain, &address, state) {
-		return 0, 0
-	}
-	return chain.cell, chain.binding.group
-}
-
-// loadAddressedChain is findAddressedRequest that fills chain, and reports whether there is such a request.
-func (r *Requester) loadAddressedChain(chain *requestChain, address *peer.LockAddress, state requestState) bool {
-	lock := r.findLock(address.LockID)
-	if lock == nil || !lock.has(lockHasRequest) {
-		return false
-	}
-	r.loadChain(chain, lock.parent)
-	return isCurrentReference(address.Reference, chain.group, chain.location) && !chain.location.has(needsReset) &&
-		chain.request.state == state && chain.detail.locks[chain.request.grantedCount] == arena.Cell(address.LockID) &&
-		!r.sessions.byID[chain.binding.session].isClosing // else it is about to be withdrawn
 }
 
 // isAnsweredBy reports whether answer fits the locks that the request has yet to be granted. One

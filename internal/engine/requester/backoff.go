@@ -5,6 +5,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 )
 
 // backoffDelays holds the delays before a lookup is repeated. Each attempt goes one level up, to maxBackoffLevel.
@@ -26,10 +27,20 @@ type backoff struct {
 	deadline uint32
 }
 
-// backoffQueues holds the timers. Those of one level expire in the order of their start.
-type backoffQueues struct {
-	levels [len(backoffDelays)]container.Queue[backoff]
-	count  int
+// Backoffs holds the timers. Those of one level expire in the order of their start.
+type Backoffs struct {
+	*node.Node
+	onExpiry func(groupCell arena.Cell)
+	levels   [len(backoffDelays)]container.Queue[backoff]
+	count    int
+}
+
+func newBackoffs(host *node.Node, onExpiry func(groupCell arena.Cell)) Backoffs {
+	b := Backoffs{Node: host, onExpiry: onExpiry}
+	for level := range b.levels {
+		b.levels[level] = container.NewQueue[backoff](host.Memory.HeapBytes)
+	}
+	return b
 }
 
 // backOff repeats the lookup of a group that has work, after a delay of at least minLevel.
@@ -41,12 +52,12 @@ func (r *Requester) backOff(groupCell arena.Cell, minLevel uint8) {
 	}
 	level := max(location.backoffLevel, minLevel)
 	location.state, location.backoffLevel = locationBackoff, min(location.backoffLevel+1, maxBackoffLevel)
-	r.startBackoff(groupCell, level)
+	r.Backoffs.startBackoff(groupCell, level)
 }
 
-func (r *Requester) startBackoff(groupCell arena.Cell, level uint8) {
-	r.backoffs.levels[level].Push(backoff{groupCell, uint32((r.Now + backoffDelays[level]).Microseconds())})
-	r.backoffs.count++
+func (b *Backoffs) startBackoff(groupCell arena.Cell, level uint8) {
+	b.levels[level].Push(backoff{groupCell, uint32((b.Now + backoffDelays[level]).Microseconds())})
+	b.count++
 }
 
 func (r *Requester) endBackoff(groupCell arena.Cell) {
@@ -54,12 +65,12 @@ func (r *Requester) endBackoff(groupCell arena.Cell) {
 		location.state = locationUnknown
 		r.flushGroup(groupCell)
 	}
-	r.endProtectionBackoff(groupCell)
+	r.Protector.endProtectionBackoff(groupCell)
 }
 
 // getRemainingDelay returns the time until the first timer of a level expires, or zero.
-func (r *Requester) getRemainingDelay(level int) time.Duration {
-	remaining := r.backoffs.levels[level].GetFirst().deadline - uint32(r.Now.Microseconds())
+func (b *Backoffs) getRemainingDelay(level int) time.Duration {
+	remaining := b.levels[level].GetFirst().deadline - uint32(b.Now.Microseconds())
 	if delay := time.Duration(remaining) * time.Microsecond; delay <= backoffDelays[level] {
 		return delay
 	}
@@ -67,28 +78,28 @@ func (r *Requester) getRemainingDelay(level int) time.Duration {
 }
 
 // GetNextDeadline returns the earlier of limit and the time at which FireTimers has work.
-func (r *Requester) GetNextDeadline(limit time.Duration) time.Duration {
-	for level := 0; r.backoffs.count > 0 && level < len(backoffDelays); level++ {
-		if r.backoffs.levels[level].Len() > 0 {
-			limit = min(limit, r.Now+r.getRemainingDelay(level))
+func (b *Backoffs) GetNextDeadline(limit time.Duration) time.Duration {
+	for level := 0; b.count > 0 && level < len(backoffDelays); level++ {
+		if b.levels[level].Len() > 0 {
+			limit = min(limit, b.Now+b.getRemainingDelay(level))
 		}
 	}
 	return limit
 }
 
 // CanFireTimers reports whether FireTimers has work.
-func (r *Requester) CanFireTimers() bool {
-	return r.backoffs.count > 0 && r.GetNextDeadline(r.Now+1) == r.Now
+func (b *Backoffs) CanFireTimers() bool {
+	return b.count > 0 && b.GetNextDeadline(b.Now+1) == b.Now
 }
 
 // FireTimers repeats the lookups that are due, while the work budget lasts.
-func (r *Requester) FireTimers() {
-	for level := range r.backoffs.levels {
-		timers := &r.backoffs.levels[level]
-		for timers.Len() > 0 && r.getRemainingDelay(level) == 0 && r.Cells.HasWorkBudget() {
-			r.backoffs.count--
-			r.Cells.AddWork(1)
-			r.endBackoff(timers.Pop().group)
+func (b *Backoffs) FireTimers() {
+	for level := range b.levels {
+		timers := &b.levels[level]
+		for timers.Len() > 0 && b.getRemainingDelay(level) == 0 && b.Cells.HasWorkBudget() {
+			b.count--
+			b.Cells.AddWork(1)
+			b.onExpiry(timers.Pop().group)
 		}
 	}
 }

@@ -30,49 +30,55 @@ type backupRecord struct {
 	master       view.MemberID
 }
 
-func (r *Requester) handleValueBackup(sender view.MemberID, message peer.ValueBackup) {
-	cell := arena.Cell(message.LockID)
-	if message.Value == nil {
-		r.deleteBackup(cell)
-		return
-	}
-	if lock, _ := r.findAddressedLock(message.LockAddress); lock == nil {
-		return
-	}
-	r.deleteBackup(cell)
-	if store.ToBytes((r.backupCount+1)*backupCells) > r.Memory.Admission/admissionPerBackupByte ||
-		!r.Memory.CanAllocate(backupCells, r.Memory.Requester-r.Memory.ClusterExcessBytes) {
-		return
-	}
-	backup := arena.Get[backupRecord](r.Cells, r.attachments.Attach(cell, store.TagBackup, 0), store.TagBackup)
-	backup.generation.Store(message.Generation)
-	backup.demotedEpoch, backup.master = message.DemotedEpoch, sender
-	r.attachments.StoreBlob(cell, store.TagBackupValue, 0, message.Value)
-	r.backupCount++
-	r.Memory.RequesterCells += backupCells
+// backupStore holds the node's backups.
+type backupStore struct {
+	*recordTable
+	count int
 }
 
-func (r *Requester) deleteBackup(lockCell arena.Cell) {
-	if cell := r.attachments.Find(lockCell, store.TagBackup, 0); cell != 0 {
-		r.attachments.Detach(cell)
-		r.attachments.DeleteBlob(lockCell, store.TagBackupValue, 0)
-		r.backupCount--
-		r.Memory.RequesterCells -= backupCells
+func (b *backupStore) handleValueBackup(sender view.MemberID, message peer.ValueBackup) {
+	cell := arena.Cell(message.LockID)
+	if message.Value == nil {
+		b.deleteBackup(cell)
+		return
+	}
+	if lock, _ := b.findAddressedLock(message.LockAddress); lock == nil {
+		return
+	}
+	b.deleteBackup(cell)
+	if store.ToBytes((b.count+1)*backupCells) > b.Memory.Admission/admissionPerBackupByte ||
+		!b.Memory.CanAllocate(backupCells, b.Memory.Requester-b.Memory.ClusterExcessBytes) {
+		return
+	}
+	backup := arena.Get[backupRecord](b.Cells, b.attachments.Attach(cell, store.TagBackup, 0), store.TagBackup)
+	backup.generation.Store(message.Generation)
+	backup.demotedEpoch, backup.master = message.DemotedEpoch, sender
+	b.attachments.StoreBlob(cell, store.TagBackupValue, 0, message.Value)
+	b.count++
+	b.Memory.RequesterCells += backupCells
+}
+
+func (b *backupStore) deleteBackup(lockCell arena.Cell) {
+	if cell := b.attachments.Find(lockCell, store.TagBackup, 0); cell != 0 {
+		b.attachments.Detach(cell)
+		b.attachments.DeleteBlob(lockCell, store.TagBackupValue, 0)
+		b.count--
+		b.Memory.RequesterCells -= backupCells
 	}
 }
 
 // takeBackup deletes the backup of a collected lock. It returns the value block if that is current, and else nil.
 // A master that still runs may have views that this node lacks, or may be the subject of a takeover.
-func (r *Requester) takeBackup(job *collection, lockCell arena.Cell) (value *resource.Value) {
-	cell := r.attachments.Find(lockCell, store.TagBackup, 0)
+func (b *backupStore) takeBackup(job *collection, lockCell arena.Cell) (value *resource.Value) {
+	cell := b.attachments.Find(lockCell, store.TagBackup, 0)
 	if cell == 0 {
 		return nil
 	}
-	if backup := arena.Get[backupRecord](r.Cells, cell, store.TagBackup); backup.generation.Load() == job.supersededGeneration &&
-		!r.MayBeRunning(backup.master) && backup.demotedEpoch == r.View.FindMember(r.Self).DemotedEpoch {
-		value = &r.values[0]
-		r.attachments.LoadBlob(value, lockCell, store.TagBackupValue, 0)
+	if backup := arena.Get[backupRecord](b.Cells, cell, store.TagBackup); backup.generation.Load() == job.supersededGeneration &&
+		!b.MayBeRunning(backup.master) && backup.demotedEpoch == b.View.FindMember(b.Self).DemotedEpoch {
+		value = &b.values[0]
+		b.attachments.LoadBlob(value, lockCell, store.TagBackupValue, 0)
 	}
-	r.deleteBackup(lockCell)
+	b.deleteBackup(lockCell)
 	return value
 }

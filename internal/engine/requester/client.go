@@ -173,7 +173,7 @@ func (r *Requester) startConversion(lock *lockRecord, request *wire.Request) {
 	switch {
 	case lock.has(lockUnconfirmed):
 		created.state = requestDeferred
-		r.inquireIfDemoted(groupCell)
+		r.Inquirer.inquireIfDemoted(groupCell)
 	case request.Replay != nil:
 		created.flags |= requestWasSent
 		r.Replayer.startRequest(groupCell, created.cell, request.Replay)
@@ -211,7 +211,7 @@ func (r *Requester) handleWeakenRequest(id SessionID, request *wire.Request) err
 func (r *Requester) unlock(cell arena.Cell, lock *lockRecord, flags wire.Flags, value *resource.Value) {
 	r.Activity.Client.Count++
 	r.Counters.HeldLocks--
-	r.reclaim.recordRelease(lock)
+	r.Reclaimer.interval.recordRelease(lock)
 	// The release also removes a conversion from the master's queue.
 	if lock.has(lockHasRequest) {
 		r.replaceByFailure(lock.parent, failure{status: wire.StatusCanceled})
@@ -237,8 +237,8 @@ func (r *Requester) applyClientFlags(cell arena.Cell, lock *lockRecord, flags wi
 		if lock.flags |= lockChangedValue; value == nil {
 			return
 		}
-		if r.addUnsentStore(lock); !lock.has(lockReadsValue) {
-			r.requireProtection(lock)
+		if r.UnsentStores.addUnsentStore(lock); !lock.has(lockReadsValue) {
+			r.Protector.requireProtection(lock)
 		}
 	}
 }

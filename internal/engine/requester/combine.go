@@ -270,7 +270,7 @@ func (c *combiner) finishMemberUpdate(cell arena.Cell, lock *lockRecord) {
 		return
 	}
 	lock.flags &^= lockUnconfirmed | lockRegistering
-	c.requester.inquireIfDemoted(c.requester.getLockBinding(lock).group)
+	c.requester.Inquirer.inquireIfDemoted(c.requester.getLockBinding(lock).group)
 	if carrier := c.rings.getCarrier(cell); !c.updateCarrier(carrier) && !c.requester.getLock(carrier).has(lockUnconfirmed) {
 		c.requester.confirmUpdate(cell, lock)
 	}
@@ -288,7 +288,7 @@ func (c *combiner) confirmMembers(carrier arena.Cell) {
 // leaveCarrier follows the registration of a member.
 func (c *combiner) leaveCarrier(cell arena.Cell, lock *lockRecord) {
 	carrier := c.rings.getCarrier(cell)
-	c.requester.recordFormerMember(carrier, cell, lock)
+	c.recordFormerMember(carrier, cell, lock)
 	c.detachMember(cell, lock)
 	c.updateCarrier(carrier)
 }

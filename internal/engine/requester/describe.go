@@ -17,16 +17,16 @@ type formerMemberLog struct {
 	nextIndex uint8
 }
 
-func (r *Requester) recordFormerMember(carrier, cell arena.Cell, lock *lockRecord) {
-	log := &r.combiner.formerMembers
-	log.entries[log.nextIndex] = formerMember{carrier, cell, r.getBindingCell(lock), r.combiner.rings.getJoinCount(cell)}
+func (c *combiner) recordFormerMember(carrier, cell arena.Cell, lock *lockRecord) {
+	log := &c.formerMembers
+	log.entries[log.nextIndex] = formerMember{carrier, cell, c.requester.getBindingCell(lock), c.rings.getJoinCount(cell)}
 	log.nextIndex++
 }
 
 // findDescribedLock returns the lock in cell, which may be any number, if it is on the resource of message, or nil.
-func (r *Requester) findDescribedLock(cell arena.Cell, message *peer.Describe) *lockRecord {
-	lock := r.findLock(uint32(cell))
-	if lock == nil || lock.has(lockReleasing) || r.Groups.Get(r.getLockBinding(lock).group).Hash != message.Hash ||
+func (i *Inspector) findDescribedLock(cell arena.Cell, message *peer.Describe) *lockRecord {
+	lock := i.findLock(uint32(cell))
+	if lock == nil || lock.has(lockReleasing) || i.Groups.Get(i.getLockBinding(lock).group).Hash != message.Hash ||
 		lock.getFileIndex() != message.FileIndex || lock.getKind() != message.Kind {
 		return nil
 	}
@@ -34,25 +34,25 @@ func (r *Requester) findDescribedLock(cell arena.Cell, message *peer.Describe) *
 }
 
 // DescribeLock returns what only this node knows of the lock that a dump lists.
-func (r *Requester) DescribeLock(message *peer.Describe) peer.LockDetails {
+func (i *Inspector) DescribeLock(message *peer.Describe) peer.LockDetails {
 	cell, details := arena.Cell(message.LockID), peer.LockDetails{State: peer.LockGone}
-	switch lock := r.findDescribedLock(cell, message); {
+	switch lock := i.findDescribedLock(cell, message); {
 	case lock == nil:
-	case !lock.isCarrier(r.getLockBinding(lock)):
-		return r.describeClientLock(cell)
+	case !lock.isCarrier(i.getLockBinding(lock)):
+		return i.describeClientLock(cell)
 	default:
-		for member := range r.combiner.rings.eachMember(cell) {
-			if r.combiner.rings.getJoinCount(member) == message.MemberIndex {
-				details = r.describeClientLock(member)
+		for member := range i.requester.combiner.rings.eachMember(cell) {
+			if i.requester.combiner.rings.getJoinCount(member) == message.MemberIndex {
+				details = i.describeClientLock(member)
 			}
 		}
-		details.MemberCount = r.combiner.rings.getJoinCount(cell)
+		details.MemberCount = i.requester.combiner.rings.getJoinCount(cell)
 	}
-	for _, former := range &r.combiner.formerMembers.entries {
+	for _, former := range &i.requester.combiner.formerMembers.entries {
 		if former.carrier != cell || details.State != peer.LockGone {
 			continue
 		}
-		if lock := r.findDescribedLock(former.lock, message); lock != nil && lock.isHeld() && r.getBindingCell(lock) == former.binding {
+		if lock := i.findDescribedLock(former.lock, message); lock != nil && lock.isHeld() && i.getBindingCell(lock) == former.binding {
 			if details.MemberCount = max(details.MemberCount, former.index+1); former.index == message.MemberIndex {
 				details.PID = uint32(former.lock) // see GetRegisteredID
 			}
@@ -61,15 +61,15 @@ func (r *Requester) DescribeLock(message *peer.Describe) peer.LockDetails {
 	return details
 }
 
-func (r *Requester) describeClientLock(cell arena.Cell) peer.LockDetails {
-	lock, holder := r.getLock(cell), r.describeHolder(cell)
-	client := r.sessions.byID[r.getLockBinding(lock).session]
+func (i *Inspector) describeClientLock(cell arena.Cell) peer.LockDetails {
+	lock, holder := i.getLock(cell), i.describeHolder(cell)
+	client := i.sessions.byID[i.getLockBinding(lock).session]
 	details := peer.LockDetails{State: peer.LockWaiting, PID: uint32(client.pid)}
 	details.Command = []byte(client.command[:min(len(client.command), peer.MaxCommandLength)])
 	details.User, details.Labels = []byte(holder.User), []byte(holder.Labels)
 	if lock.getMode().IsValid() {
 		details.State, details.Sequence = peer.LockGranted, lock.sequence.Load()
-		details.AgeSeconds, details.WasReplayed = r.getAgeSeconds(lock), r.IsBeforeStart(details.Sequence)
+		details.AgeSeconds, details.WasReplayed = i.getAgeSeconds(lock), i.IsBeforeStart(details.Sequence)
 	}
 	return details
 }

@@ -16,7 +16,7 @@ func (r *Requester) flushGroup(groupCell arena.Cell) {
 	if location.state == locationKnown && !r.MayBeRunning(location.master) {
 		r.forgetMaster(groupCell, location)
 	}
-	r.inquireIfDemoted(groupCell)
+	r.Inquirer.inquireIfDemoted(groupCell)
 	if location.has(isBlocked) || !r.runPasses(groupCell, location) {
 		return
 	}
@@ -64,10 +64,6 @@ func (l *locationRecord) hasWork() bool { return l.requests != 0 || l.has(needsR
 
 func getReference(group *store.Group, location *locationRecord) peer.Reference {
 	return peer.Reference{Hash: group.Hash, Generation: location.generation.Load()}
-}
-
-func (r *Requester) getRequestSession(chain *requestChain) *session {
-	return r.sessions.byID[chain.binding.session]
 }
 
 // fillAcquisition puts the locks of request that are not yet granted into acquisition.
@@ -121,4 +117,11 @@ func (r *Requester) ResumeGroups() {
 			r.flushGroup(groupCell)
 		}
 	})
+}
+
+// groupFlusher is what the other parts of the requester need of this file.
+type groupFlusher interface {
+	flushGroup(groupCell arena.Cell)
+	blockGroup(groupCell arena.Cell, member view.MemberID, class network.Class)
+	blockWithoutCredit(groupCell arena.Cell, member view.MemberID, class network.Class) bool
 }

@@ -16,38 +16,38 @@ type HolderDescriber interface {
 	DescribeHolder(session SessionID, lock LockReference) wire.Holder
 }
 
-func (r *Requester) describeHolder(cell arena.Cell) wire.Holder {
-	describer, isDescriber := r.output.(HolderDescriber)
+func (i *Inspector) describeHolder(cell arena.Cell) wire.Holder {
+	describer, isDescriber := i.requester.output.(HolderDescriber)
 	if !isDescriber {
 		return wire.Holder{}
 	}
-	lock, reference := r.getLock(cell), LockReference{Handle: uint32(cell)}
+	lock, reference := i.getLock(cell), LockReference{Handle: uint32(cell)}
 	if reference.HasRequest = lock.has(lockHasRequest); reference.HasRequest {
-		reference.RequestID = r.getDetail(r.getRequest(lock.parent).detail).id
+		reference.RequestID = i.getDetail(i.getRequest(lock.parent).detail).id
 	}
-	return describer.DescribeHolder(r.getLockBinding(lock).session, reference)
+	return describer.DescribeHolder(i.getLockBinding(lock).session, reference)
 }
 
 // DescribeRequest returns the lock that a request waits for, without its age, or nil if the request is unknown.
-func (r *Requester) DescribeRequest(id SessionID, requestID uint32) *wire.ListedLock {
-	requestCell := r.findRequest(id, requestID)
+func (i *Inspector) DescribeRequest(id SessionID, requestID uint32) *wire.ListedLock {
+	requestCell := i.findRequest(id, requestID)
 	if requestCell == 0 {
 		return nil
 	}
-	request := r.getRequest(requestCell)
-	cell := r.getDetail(request.detail).locks[request.grantedCount]
-	entry := r.describeWaiter(cell, request, int(request.grantedCount))
-	r.completeEntry(cell, entry)
+	request := i.getRequest(requestCell)
+	cell := i.getDetail(request.detail).locks[request.grantedCount]
+	entry := i.describeWaiter(cell, request, int(request.grantedCount))
+	i.completeEntry(cell, entry)
 	return entry
 }
 
 // describeWaiter starts the entry of the lock at index in request.
-func (r *Requester) describeWaiter(cell arena.Cell, request *requestRecord, index int) *wire.ListedLock {
+func (i *Inspector) describeWaiter(cell arena.Cell, request *requestRecord, index int) *wire.ListedLock {
 	entry := &wire.ListedLock{Mode: request.modes[index], IsWaiting: true}
 	if index == int(request.grantedCount) {
 		entry.Ticket = request.ticket.Load()
 	}
-	if lock := r.getLock(cell); lock.isHeld() {
+	if lock := i.getLock(cell); lock.isHeld() {
 		entry.ConvertingSequence = lock.sequence.Load()
 	}
 	return entry

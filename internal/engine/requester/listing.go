@@ -30,7 +30,7 @@ type LockCollector interface {
 
 // listingStep is one call of ListLocks.
 type listingStep struct {
-	*Requester
+	*Inspector
 	filter    *wire.LockFilter
 	collector LockCollector
 	// isGroupSelected is the filter's result for lastGroup.
@@ -43,12 +43,12 @@ type listingStep struct {
 
 // ListLocks passes the locks of the node's clients to collector while the work budget lasts, and changes nothing.
 // The first cursor is zero. It returns the next, or zero after the last lock.
-func (r *Requester) ListLocks(cursor int, filter *wire.LockFilter, collector LockCollector) int {
-	if r.Counters.ClientLocks == 0 || filter.IsWaitingOnly && r.CountRequests() == 0 {
+func (i *Inspector) ListLocks(cursor int, filter *wire.LockFilter, collector LockCollector) int {
+	if i.requester.Counters.ClientLocks == 0 || filter.IsWaitingOnly && i.requester.CountRequests() == 0 {
 		return 0
 	}
-	step := listingStep{Requester: r, filter: filter, collector: collector, listsConcealed: filter.SelectsFamilies()}
-	return r.Cells.Scan(cursor, store.TagLock, step.visitLock)
+	step := listingStep{Inspector: i, filter: filter, collector: collector, listsConcealed: filter.SelectsFamilies()}
+	return i.Cells.Scan(cursor, store.TagLock, step.visitLock)
 }
 
 func (s *listingStep) visitLock(cell arena.Cell) {
@@ -130,14 +130,14 @@ func (s *listingStep) addEntry(cell arena.Cell, entry *wire.ListedLock) {
 }
 
 // completeEntry adds the resource and the process of a lock to entry.
-func (r *Requester) completeEntry(cell arena.Cell, entry *wire.ListedLock) {
-	lock := r.getLock(cell)
-	binding := r.getLockBinding(lock)
-	group, client := r.Groups.Get(binding.group), r.sessions.byID[binding.session]
-	key := r.Groups.LoadKey(group)
+func (i *Inspector) completeEntry(cell arena.Cell, entry *wire.ListedLock) {
+	lock := i.getLock(cell)
+	binding := i.getLockBinding(lock)
+	group, client := i.Groups.Get(binding.group), i.sessions.byID[binding.session]
+	key := i.Groups.LoadKey(group)
 	lockspace, _ := splitKey(key)
 	entry.Lockspace = bytes.Clone(lockspace)
-	entry.Name = resource.AppendName(nil, key, r.getFile(group, lock), r.View.GroupDigits)
-	entry.Kind, entry.Range = lock.getKind(), r.loadRange(cell, lock)
-	entry.PID, entry.Command, entry.Holder = client.pid, client.command, r.describeHolder(cell)
+	entry.Name = resource.AppendName(nil, key, i.getFile(group, lock), i.View.GroupDigits)
+	entry.Kind, entry.Range = lock.getKind(), i.loadRange(cell, lock)
+	entry.PID, entry.Command, entry.Holder = client.pid, client.command, i.describeHolder(cell)
 }

@@ -11,11 +11,6 @@ import (
 
 // This file follows a group's master from generation to generation.
 
-// isFollowing reports whether the requester knows a live master of the group.
-func (r *Requester) isFollowing(location *locationRecord) bool {
-	return location.state == locationKnown && r.MayBeRunning(location.master)
-}
-
 // forgetMaster has everything that the known master has not answered sent again.
 func (r *Requester) forgetMaster(groupCell arena.Cell, location *locationRecord) {
 	location.state = locationUnknown
@@ -80,13 +75,6 @@ func (r *Requester) sendLookup(groupCell arena.Cell, group *store.Group, locatio
 // lookedUpGeneration is below every real generation, and marks a record whose first lookup has been sent.
 const lookedUpGeneration = 1
 
-// findLookup returns the group whose latest lookup has the given token.
-func (r *Requester) findLookup(hash, token uint32) (arena.Cell, *locationRecord) {
-	return r.findLocationWhere(hash, func(location *locationRecord) bool {
-		return token != 0 && location.getLookupToken() == token
-	})
-}
-
 // acceptLookupAnswer is findLookup for an answer with a generation, which it
 // adopts. If the requester knows a later one, it asks again and returns nil.
 func (r *Requester) acceptLookupAnswer(reference peer.Reference, token uint32) (arena.Cell, *locationRecord) {
@@ -100,7 +88,7 @@ func (r *Requester) acceptLookupAnswer(reference peer.Reference, token uint32) (
 
 func (r *Requester) handleLocated(sender view.MemberID, message peer.Located) {
 	if message.Token == protectionToken {
-		r.acceptProtection(&message)
+		r.Protector.acceptProtection(&message)
 		return
 	}
 	groupCell, location := r.acceptLookupAnswer(message.Reference, message.Token)
@@ -164,7 +152,7 @@ func (r *Requester) handleRetry(_ view.MemberID, message peer.Retry) {
 	groupCell, location := r.findLookup(message.Hash, message.Token)
 	switch {
 	case message.Token == protectionToken:
-		r.retryProtection(&message)
+		r.Protector.retryProtection(&message)
 	case location == nil:
 	case message.Reason == peer.RetryNoMemory:
 		r.startRefusal(groupCell, 0)
@@ -185,7 +173,7 @@ func (r *Requester) handleUnmastered(_ view.MemberID, message peer.Unmastered) {
 
 func (r *Requester) startRefusal(groupCell arena.Cell, flags locationFlags) {
 	location := r.getLocation(groupCell)
-	r.endProtection(groupCell)
+	r.Protector.endProtection(groupCell)
 	location.state = locationBackoff
 	location.flags = location.flags&^isUnmastered | needsRefusal | flags
 	r.flushGroup(groupCell)

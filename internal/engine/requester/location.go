@@ -9,7 +9,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// This file creates, finds and evicts the requester's records of groups.
+// This file creates and evicts the requester's records of groups.
 
 // findOrCreateLocation returns the group with the given key or, past each seal that the node holds, the descendant
 // with the file. It may append to key.
@@ -41,7 +41,7 @@ func (r *Requester) findOrCreateLocation(hash uint32, key []byte, file resource.
 func (r *Requester) deleteLocation(groupCell arena.Cell) {
 	group := r.Groups.Get(groupCell)
 	r.takePass(groupCell)
-	r.endProtection(groupCell)
+	r.Protector.endProtection(groupCell)
 	if group.Shape == resource.Fragment {
 		r.leaveParent(r.Groups.LoadKey(group))
 	}
@@ -49,25 +49,6 @@ func (r *Requester) deleteLocation(groupCell arena.Cell) {
 	group.Location = 0
 	r.Memory.RequesterCells -= group.CountCells()
 	r.Groups.DeleteIfUnused(groupCell)
-}
-
-func (r *Requester) findLocationByKey(hash uint32, key []byte) (arena.Cell, *locationRecord) {
-	cell := r.Groups.Find(hash, key)
-	return cell, r.findLocationByCell(cell)
-}
-
-func (r *Requester) findLocationWhere(hash uint32, matches func(*locationRecord) bool) (arena.Cell, *locationRecord) {
-	cell := r.Groups.FindWhere(hash, func(group *store.Group) bool {
-		return group.Location != 0 && matches(r.getLocationOf(group))
-	})
-	return cell, r.findLocationByCell(cell)
-}
-
-// findLocation returns the group whose latest known generation is the reference's.
-func (r *Requester) findLocation(reference peer.Reference) (arena.Cell, *locationRecord) {
-	return r.findLocationWhere(reference.Hash, func(location *locationRecord) bool {
-		return location.generation.Load() == reference.Generation
-	})
 }
 
 func (r *Requester) listAsIdle(groupCell arena.Cell) {

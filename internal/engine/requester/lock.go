@@ -49,7 +49,7 @@ func (r *Requester) findOrCreateBinding(groupCell arena.Cell, owner Owner) arena
 	return cell
 }
 
-func (r *Requester) getOwner(bindingCell arena.Cell) Owner {
+func (r *recordTable) getOwner(bindingCell arena.Cell) Owner {
 	binding := r.getBinding(bindingCell)
 	if !binding.hasOwner {
 		return Owner{Session: binding.session}
@@ -77,7 +77,7 @@ func (r *Requester) deleteBinding(cell arena.Cell) {
 }
 
 // addLeaf makes leaf that of the locks that are next appended to a binding.
-func (r *Requester) addLeaf(binding *bindingRecord, leaf []byte) {
+func (r *recordTable) addLeaf(binding *bindingRecord, leaf []byte) {
 	cell := binding.locks
 	for count := 0; cell != 0 && count <= maxSharingLocks; count++ {
 		cell = lockList.GetLinks(r.Cells, cell).Previous
@@ -95,7 +95,7 @@ func (r *Requester) addLeaf(binding *bindingRecord, leaf []byte) {
 }
 
 // getFile returns the file of a lock in group. The next call overwrites its leaf.
-func (r *Requester) getFile(group *store.Group, lock *lockRecord) resource.File {
+func (r *recordTable) getFile(group *store.Group, lock *lockRecord) resource.File {
 	file := resource.File{Index: lock.getFileIndex()}
 	if group.Shape != resource.Fragment || file.IsInternal() {
 		return file
@@ -133,7 +133,7 @@ func (r *Requester) countLock(id SessionID, lock *lockRecord, change int) {
 	}
 	if lock.has(lockReclaimable) {
 		client.reclaimableCount += change
-		r.reclaimableCount += change
+		r.Reclaimer.reclaimableCount += change
 	}
 	if lock.has(lockReadsValue) {
 		r.reserveCells(change * locktable.ValueCells)
@@ -156,8 +156,8 @@ func (r *Requester) deleteLock(cell arena.Cell) {
 	if lock.has(lockDelegated|lockHasFailure|lockHasValue) || lock.hasRange() {
 		r.deleteAttachments(cell, lock)
 	}
-	if r.backupCount > 0 {
-		r.deleteBackup(cell)
+	if r.backups.count > 0 {
+		r.backups.deleteBackup(cell)
 	}
 	bindingCell := lock.parent
 	r.countLock(binding.session, lock, -1)
@@ -184,7 +184,7 @@ func (r *Requester) deleteAttachments(cell arena.Cell, lock *lockRecord) {
 	r.deleteRange(cell, lock)
 }
 
-func (r *Requester) getBindingCell(lock *lockRecord) arena.Cell {
+func (r *recordTable) getBindingCell(lock *lockRecord) arena.Cell {
 	switch {
 	case lock.has(lockHasRequest):
 		return r.getDetail(r.getRequest(lock.parent).detail).binding
@@ -194,7 +194,7 @@ func (r *Requester) getBindingCell(lock *lockRecord) arena.Cell {
 	return lock.parent
 }
 
-func (r *Requester) getLockBinding(lock *lockRecord) *bindingRecord {
+func (r *recordTable) getLockBinding(lock *lockRecord) *bindingRecord {
 	cell := lock.parent
 	if lock.has(lockHasRequest | lockHasFailure) {
 		cell = r.getBindingCell(lock)
@@ -210,7 +210,7 @@ func (l *lockRecord) getOptions(binding *bindingRecord) peer.LockOptions {
 		selectFlags(binding.hasOwner, peer.OptionOwner)
 }
 
-func (r *Requester) getSecond() uint32 { return uint32((r.Now - r.StartedAt) / time.Second) }
+func (r *recordTable) getSecond() uint32 { return uint32((r.Now - r.StartedAt) / time.Second) }
 
 func (r *Requester) recordGrant(lock *lockRecord, mode resource.Mode, sequence uint64) {
 	if previous := lock.sequence.Load(); sequence <= previous {
@@ -223,7 +223,7 @@ func (r *Requester) recordGrant(lock *lockRecord, mode resource.Mode, sequence u
 }
 
 // getAgeSeconds returns the time since the lock's last grant, modulo 194 days. It may be up to one too high.
-func (r *Requester) getAgeSeconds(lock *lockRecord) uint32 {
+func (r *recordTable) getAgeSeconds(lock *lockRecord) uint32 {
 	at := lock.grantedAtSecond
 	return (r.getSecond() - (uint32(at[0]) | uint32(at[1])<<8 | uint32(at[2])<<16)) & (1<<24 - 1)
 }

@@ -28,7 +28,7 @@ type pass struct {
 // or awaits a protection.
 func (r *Requester) runPasses(groupCell arena.Cell, location *locationRecord) bool {
 	for location.has(needsReset|needsRefusal) || location.has(needsUpdates) && location.state == locationKnown {
-		if !location.has(needsReset|needsRefusal) && (r.requestProtection(groupCell, location) || r.awaitsSuspect(groupCell, location)) {
+		if !location.has(needsReset|needsRefusal) && (r.Protector.requestProtection(groupCell, location) || r.UnsentStores.awaitsSuspect(groupCell, location)) {
 			return false
 		}
 		kind, cell, isRepeated := r.takePass(groupCell)
@@ -121,7 +121,7 @@ func (r *Requester) visitInPass(kind locationFlags, groupCell, cell arena.Cell, 
 // group: no master has a copy of it, and a rebuild starts from these records.
 func (r *Requester) refuseUnticketed(groupCell, cell arena.Cell, lock *lockRecord) {
 	hasNoCopy := r.getLocation(groupCell).has(isUnmastered)
-	r.deleteUnsentStore(lock) // a release must free the memory that the group or its shard lacks
+	r.UnsentStores.deleteUnsentStore(lock) // a release must free the memory that the group or its shard lacks
 	if lock.has(lockHasRequest) {
 		if request := r.getRequest(lock.parent); request.ticket.Load() == 0 && request.state != requestDeferred &&
 			!r.Replayer.isReplay(lock.parent) {

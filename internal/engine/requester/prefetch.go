@@ -14,7 +14,7 @@ func (r *Requester) ShouldPrefetchLocks() bool {
 }
 
 // AppendLockID prefetches a lock ID or a handle, which may be any number, and adds it to the argument of PrefetchLocks.
-func (r *Requester) AppendLockID(cells []arena.Cell, id uint32) []arena.Cell {
+func (r *recordTable) AppendLockID(cells []arena.Cell, id uint32) []arena.Cell {
 	if !r.Cells.IsInRange(arena.Cell(id)) {
 		return cells
 	}
@@ -22,7 +22,7 @@ func (r *Requester) AppendLockID(cells []arena.Cell, id uint32) []arena.Cell {
 }
 
 // PrefetchLocks follows the path from each lock to its location. It overwrites cells.
-func (r *Requester) PrefetchLocks(cells []arena.Cell) {
+func (r *recordTable) PrefetchLocks(cells []arena.Cell) {
 	for len(cells) > 0 {
 		parents := cells[:0]
 		for _, cell := range cells {

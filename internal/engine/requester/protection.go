@@ -33,52 +33,64 @@ type protection struct {
 	backoffLevel uint8
 }
 
-type protectionState struct {
+// Protector is the part of the requester that makes stores wait for their lookups.
+type Protector struct {
+	*recordTable
+	flusher  groupFlusher
+	backoffs *Backoffs
+
 	byGroup   map[arena.Cell]*protection
 	byLock    map[*lockRecord]*protection
 	protected [protectedCacheLength]peer.Reference
 }
 
+func newProtector(records *recordTable, flusher groupFlusher, backoffs *Backoffs) Protector {
+	return Protector{
+		recordTable: records, flusher: flusher, backoffs: backoffs,
+		byGroup: make(map[arena.Cell]*protection), byLock: make(map[*lockRecord]*protection),
+	}
+}
+
 // requireProtection takes a lock that has stored a value block without having read it.
-func (r *Requester) requireProtection(lock *lockRecord) {
-	state, groupCell := &r.protections, r.getLockBinding(lock).group
-	reference := getReference(r.Groups.Get(groupCell), r.getLocation(groupCell))
-	if !r.AllowsDemotion || state.protected[reference.Hash%protectedCacheLength] == reference {
+func (p *Protector) requireProtection(lock *lockRecord) {
+	groupCell := p.getLockBinding(lock).group
+	reference := getReference(p.Groups.Get(groupCell), p.getLocation(groupCell))
+	if !p.AllowsDemotion || p.protected[reference.Hash%protectedCacheLength] == reference {
 		return
 	}
-	if state.byGroup[groupCell] == nil {
-		state.byGroup[groupCell] = new(protection)
+	if p.byGroup[groupCell] == nil {
+		p.byGroup[groupCell] = new(protection)
 	}
-	state.byLock[lock] = state.byGroup[groupCell]
-	state.byLock[lock].lockCount++
-	*r.Memory.HeapBytes += protectionCost
+	p.byLock[lock] = p.byGroup[groupCell]
+	p.byLock[lock].lockCount++
+	*p.Memory.HeapBytes += protectionCost
 }
 
 // dropProtection precedes the deletion of a lock's copy of the value block.
-func (r *Requester) dropProtection(lock *lockRecord) {
-	if r.protections.byLock[lock] != nil {
-		r.protections.byLock[lock].lockCount--
-		delete(r.protections.byLock, lock)
-		*r.Memory.HeapBytes -= protectionCost
+func (p *Protector) dropProtection(lock *lockRecord) {
+	if p.byLock[lock] != nil {
+		p.byLock[lock].lockCount--
+		delete(p.byLock, lock)
+		*p.Memory.HeapBytes -= protectionCost
 	}
 }
 
-func (r *Requester) awaitsProtection(lock *lockRecord) bool {
-	return lock.has(lockHasValue) && r.protections.byLock[lock] != nil && !r.protections.byLock[lock].hasEnded
+func (p *Protector) awaitsProtection(lock *lockRecord) bool {
+	return lock.has(lockHasValue) && p.byLock[lock] != nil && !p.byLock[lock].hasEnded
 }
 
 // requestProtection reports whether a group with a known master must wait, and sends the lookup if that is due.
-func (r *Requester) requestProtection(groupCell arena.Cell, location *locationRecord) bool {
-	current, hash := r.protections.byGroup[groupCell], r.Groups.Get(groupCell).Hash
+func (p *Protector) requestProtection(groupCell arena.Cell, location *locationRecord) bool {
+	current, hash := p.byGroup[groupCell], p.Groups.Get(groupCell).Hash
 	if current == nil || current.lockCount == 0 {
-		r.endProtection(groupCell)
+		p.endProtection(groupCell)
 		return false
 	}
-	if directory := r.GetDirectory(hash); current.generation != location.generation.Load() && !r.blockWithoutCredit(groupCell, directory, network.Urgent) {
+	if directory := p.GetDirectory(hash); current.generation != location.generation.Load() && !p.flusher.blockWithoutCredit(groupCell, directory, network.Urgent) {
 		current.generation = location.generation.Load()
-		network.SendAs(r.Network, directory, network.Urgent, network.Immediate, peer.Lookup{
-			LookupID: peer.LookupID{Hash: hash, Token: protectionToken, Requester: r.Self},
-			Key:      r.Groups.LoadKey(r.Groups.Get(groupCell)), Epoch: r.View.Epoch,
+		network.SendAs(p.Network, directory, network.Urgent, network.Immediate, peer.Lookup{
+			LookupID: peer.LookupID{Hash: hash, Token: protectionToken, Requester: p.Self},
+			Key:      p.Groups.LoadKey(p.Groups.Get(groupCell)), Epoch: p.View.Epoch,
 			Acquisition: peer.Acquisition{Options: peer.OptionValue},
 		})
 	}
@@ -86,58 +98,58 @@ func (r *Requester) requestProtection(groupCell arena.Cell, location *locationRe
 }
 
 // acceptProtection applies the answer to a lookup with protectionToken.
-func (r *Requester) acceptProtection(message *peer.Located) {
-	groupCell, _ := r.findLocation(message.Reference)
-	current := r.protections.byGroup[groupCell]
+func (p *Protector) acceptProtection(message *peer.Located) {
+	groupCell, _ := p.findLocation(message.Reference)
+	current := p.byGroup[groupCell]
 	if current == nil {
 		return
 	}
 	if current.generation = 0; message.HasAcquisition {
-		r.protections.protected[message.Hash%protectedCacheLength] = message.Reference
-		r.endProtection(groupCell)
+		p.protected[message.Hash%protectedCacheLength] = message.Reference
+		p.endProtection(groupCell)
 	}
-	r.flushGroup(groupCell)
+	p.flusher.flushGroup(groupCell)
 }
 
 // retryProtection applies a Retry with protectionToken. No release may wait for a directory's memory.
-func (r *Requester) retryProtection(message *peer.Retry) {
-	groupCell := r.Groups.GetFirst(message.Hash)
-	for groupCell != 0 && (r.Groups.Get(groupCell).Hash != message.Hash || r.protections.byGroup[groupCell] == nil) {
-		groupCell = r.Groups.GetNext(groupCell)
+func (p *Protector) retryProtection(message *peer.Retry) {
+	groupCell := p.Groups.GetFirst(message.Hash)
+	for groupCell != 0 && (p.Groups.Get(groupCell).Hash != message.Hash || p.byGroup[groupCell] == nil) {
+		groupCell = p.Groups.GetNext(groupCell)
 	}
-	switch current := r.protections.byGroup[groupCell]; {
+	switch current := p.byGroup[groupCell]; {
 	case current == nil:
 	case message.Reason == peer.RetryNoMemory:
-		r.endProtection(groupCell)
-		r.flushGroup(groupCell)
+		p.endProtection(groupCell)
+		p.flusher.flushGroup(groupCell)
 	case !current.isBackingOff:
-		r.startBackoff(groupCell, current.backoffLevel)
+		p.backoffs.startBackoff(groupCell, current.backoffLevel)
 		current.isBackingOff = true
 	}
 }
 
-func (r *Requester) endProtectionBackoff(groupCell arena.Cell) {
-	if current := r.protections.byGroup[groupCell]; current != nil && current.isBackingOff {
+func (p *Protector) endProtectionBackoff(groupCell arena.Cell) {
+	if current := p.byGroup[groupCell]; current != nil && current.isBackingOff {
 		current.generation, current.isBackingOff, current.backoffLevel = 0, false, min(current.backoffLevel+1, maxBackoffLevel)
-		r.flushGroup(groupCell)
+		p.flusher.flushGroup(groupCell)
 	}
 }
 
-func (r *Requester) endProtection(groupCell arena.Cell) {
-	if current := r.protections.byGroup[groupCell]; current != nil {
+func (p *Protector) endProtection(groupCell arena.Cell) {
+	if current := p.byGroup[groupCell]; current != nil {
 		current.hasEnded = true
-		delete(r.protections.byGroup, groupCell)
+		delete(p.byGroup, groupCell)
 	}
 }
 
 // RepeatProtections has the lookups sent again, since a directory may have ignored them.
-func (r *Requester) RepeatProtections() {
-	if len(r.protections.byGroup) == 0 {
+func (p *Protector) RepeatProtections() {
+	if len(p.byGroup) == 0 {
 		return // without an allocation
 	}
-	for _, groupCell := range slices.Sorted(maps.Keys(r.protections.byGroup)) {
-		if r.protections.byGroup[groupCell].generation = 0; !r.getLocation(groupCell).has(isBlocked) {
-			r.blockGroup(groupCell, 0, network.Urgent)
+	for _, groupCell := range slices.Sorted(maps.Keys(p.byGroup)) {
+		if p.byGroup[groupCell].generation = 0; !p.getLocation(groupCell).has(isBlocked) {
+			p.flusher.blockGroup(groupCell, 0, network.Urgent)
 		}
 	}
 }

@@ -36,7 +36,7 @@ func (l *lockRequest) setRange(requested resource.Range) {
 func (l *lockRecord) hasRange() bool { return l.getFileIndex()&resource.RangeIndexBit != 0 }
 
 // storeRange attaches a range, unless it is nil, to a new lock.
-func (r *Requester) storeRange(cell arena.Cell, stored *resource.Range) {
+func (r *recordTable) storeRange(cell arena.Cell, stored *resource.Range) {
 	if stored != nil {
 		r.ranges.Store(cell, stored)
 		r.Memory.RequesterCells += rangeCells
@@ -44,14 +44,14 @@ func (r *Requester) storeRange(cell arena.Cell, stored *resource.Range) {
 }
 
 // loadRange returns the range of a lock, or nil.
-func (r *Requester) loadRange(cell arena.Cell, lock *lockRecord) *resource.Range {
+func (r *recordTable) loadRange(cell arena.Cell, lock *lockRecord) *resource.Range {
 	if !lock.hasRange() {
 		return nil
 	}
 	return new(r.ranges.Load(cell))
 }
 
-func (r *Requester) deleteRange(cell arena.Cell, lock *lockRecord) {
+func (r *recordTable) deleteRange(cell arena.Cell, lock *lockRecord) {
 	if lock.hasRange() {
 		r.ranges.Delete(cell)
 		r.Memory.RequesterCells -= rangeCells

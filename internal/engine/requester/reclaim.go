@@ -30,58 +30,66 @@ type reclaimState struct {
 	sessionIndex, sessionCount int
 }
 
+// Reclaimer is the part of the requester that asks for those locks.
+type Reclaimer struct {
+	*recordTable
+	requester        *Requester
+	reclaimableCount int
+	interval         reclaimState
+}
+
 // ScheduleReclaim starts one housekeeping interval. isPressureReal is false while idle state is being evicted.
-func (r *Requester) ScheduleReclaim(isPressureReal bool) {
+func (c *Reclaimer) ScheduleReclaim(isPressureReal bool) {
 	// The node's locks also take memory at other masters, so a full cluster counts as pressure.
-	isNeeded := r.reclaim.wasRefused || r.GetMeanUsedBytes() > r.Memory.Shed ||
-		isPressureReal && r.Memory.IsUnderPressure()
-	r.reclaim = reclaimState{sessionIndex: r.reclaim.sessionIndex, isForDrain: r.IsDraining && !isNeeded}
-	if (isNeeded || r.IsDraining) && r.reclaimableCount > 0 {
-		if r.reclaim.lockCount = int(r.Counters.HeldLocks); isNeeded {
-			r.reclaim.lockCount = r.reclaim.lockCount/locksPerReclaim + 1
+	isNeeded := c.interval.wasRefused || c.GetMeanUsedBytes() > c.Memory.Shed ||
+		isPressureReal && c.Memory.IsUnderPressure()
+	c.interval = reclaimState{sessionIndex: c.interval.sessionIndex, isForDrain: c.IsDraining && !isNeeded}
+	if (isNeeded || c.IsDraining) && c.reclaimableCount > 0 {
+		if c.interval.lockCount = int(c.requester.Counters.HeldLocks); isNeeded {
+			c.interval.lockCount = c.interval.lockCount/locksPerReclaim + 1
 		}
-		r.reclaim.unansweredCount, r.reclaim.visitCount = maxUnansweredReclaims, reclaimVisits
-		r.reclaim.sessionCount = len(r.sessions.byID)
+		c.interval.unansweredCount, c.interval.visitCount = maxUnansweredReclaims, reclaimVisits
+		c.interval.sessionCount = len(c.sessions.byID)
 	}
 }
 
 // AllowDrainReclaim makes the node ask for all reclaimable locks of a session while it drains.
-func (r *Requester) AllowDrainReclaim(id SessionID) { r.sessions.byID[id].allowsDrainReclaim = true }
+func (c *Reclaimer) AllowDrainReclaim(id SessionID) { c.sessions.byID[id].allowsDrainReclaim = true }
 
 // CanReclaim reports whether Reclaim has work.
-func (r *Requester) CanReclaim() bool {
-	state := &r.reclaim
+func (c *Reclaimer) CanReclaim() bool {
+	state := &c.interval
 	return min(state.sessionCount, state.lockCount, state.unansweredCount, state.visitCount) > 0
 }
 
 // Reclaim asks for reclaimable locks while the work budget lasts.
-func (r *Requester) Reclaim() {
-	state := &r.reclaim
-	for r.CanReclaim() && r.Cells.HasWorkBudget() {
-		r.Cells.AddWork(1)
-		client := r.sessions.byID[state.sessionIndex]
+func (c *Reclaimer) Reclaim() {
+	state := &c.interval
+	for c.CanReclaim() && c.Cells.HasWorkBudget() {
+		c.Cells.AddWork(1)
+		client := c.sessions.byID[state.sessionIndex]
 		if client.isOpen && client.reclaimableCount > 0 && (client.allowsDrainReclaim || !state.isForDrain) {
-			first := cmp.Or(r.inSession.Take(&client.cursor), r.getFirstLock(client.bindings))
-			r.inSession.Set(&client.cursor, r.visitLocks(&r.inSession, first, r.reclaimLock))
-			if client.cursor.IsSet() && r.CanReclaim() {
+			first := cmp.Or(c.inSession.Take(&client.cursor), c.getFirstLock(client.bindings))
+			c.inSession.Set(&client.cursor, c.visitLocks(&c.inSession, first, c.reclaimLock))
+			if client.cursor.IsSet() && c.CanReclaim() {
 				return
 			}
 		}
-		state.sessionIndex = (state.sessionIndex + 1) % len(r.sessions.byID)
+		state.sessionIndex = (state.sessionIndex + 1) % len(c.sessions.byID)
 		state.sessionCount--
 	}
 }
 
-func (r *Requester) reclaimLock(cell arena.Cell, lock *lockRecord) bool {
-	if !r.CanReclaim() {
+func (c *Reclaimer) reclaimLock(cell arena.Cell, lock *lockRecord) bool {
+	if !c.CanReclaim() {
 		return false
 	}
-	state := &r.reclaim
+	state := &c.interval
 	state.visitCount--
 	if lock.isHeld() && lock.flags&(lockReclaimable|lockHasRequest|lockHasFailure) == lockReclaimable {
-		r.event = wire.Event{Type: wire.EventReclaim, Handle: uint32(cell)}
-		r.deliver(r.getBinding(lock.parent).session)
-		r.Counters.ReclaimCount++
+		c.requester.event = wire.Event{Type: wire.EventReclaim, Handle: uint32(cell)}
+		c.requester.deliver(c.getBinding(lock.parent).session)
+		c.requester.Counters.ReclaimCount++
 		state.lockCount--
 		state.unansweredCount--
 		state.visitCount += visitsPerReclaim

@@ -251,43 +251,43 @@ const (
 )
 
 // getLocation returns the requester's record of the group in groupCell.
-func (r *Requester) getLocation(groupCell arena.Cell) *locationRecord {
+func (r *recordTable) getLocation(groupCell arena.Cell) *locationRecord {
 	return r.getLocationOf(r.Groups.Get(groupCell))
 }
 
-func (r *Requester) getLocationOf(group *store.Group) *locationRecord {
+func (r *recordTable) getLocationOf(group *store.Group) *locationRecord {
 	return arena.Get[locationRecord](r.Cells, group.Location, store.TagLocation)
 }
 
 // findLocationByCell is getLocation for a cell that may have been freed or reused. It returns nil if there is no record.
-func (r *Requester) findLocationByCell(groupCell arena.Cell) *locationRecord {
+func (r *recordTable) findLocationByCell(groupCell arena.Cell) *locationRecord {
 	if r.Groups.Check(groupCell).Location == 0 {
 		return nil
 	}
 	return r.getLocation(groupCell)
 }
 
-func (r *Requester) getBinding(cell arena.Cell) *bindingRecord {
+func (r *recordTable) getBinding(cell arena.Cell) *bindingRecord {
 	return arena.Get[bindingRecord](r.Cells, cell, store.TagBinding)
 }
 
-func (r *Requester) getLock(cell arena.Cell) *lockRecord {
+func (r *recordTable) getLock(cell arena.Cell) *lockRecord {
 	return arena.Get[lockRecord](r.Cells, cell, store.TagLock)
 }
 
 // findLock returns the lock with the given ID or handle, which may be any number, or nil.
-func (r *Requester) findLock(id uint32) *lockRecord {
+func (r *recordTable) findLock(id uint32) *lockRecord {
 	return arena.Find[lockRecord](r.Cells, arena.Cell(id), store.TagLock)
 }
 
-func (r *Requester) getRequest(cell arena.Cell) *requestRecord {
+func (r *recordTable) getRequest(cell arena.Cell) *requestRecord {
 	return arena.Get[requestRecord](r.Cells, cell, store.TagRequest)
 }
 
-func (r *Requester) getDetail(cell arena.Cell) *requestDetail {
+func (r *recordTable) getDetail(cell arena.Cell) *requestDetail {
 	return arena.Get[requestDetail](r.Cells, cell, store.TagRequestDetail)
 }
 
-func (r *Requester) getFailure(cell arena.Cell) *failureRecord {
+func (r *recordTable) getFailure(cell arena.Cell) *failureRecord {
 	return arena.Get[failureRecord](r.Cells, cell, store.TagFailure)
 }

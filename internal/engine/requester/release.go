@@ -35,12 +35,12 @@ func (r *Requester) markDirty(cell arena.Cell, lock *lockRecord) {
 	}
 	lock.flags |= lockDirty
 	groupCell := r.getLockBinding(lock).group
-	r.inquireIfDemoted(groupCell)
+	r.Inquirer.inquireIfDemoted(groupCell)
 	group := r.Groups.Get(groupCell)
 	location := r.getLocationOf(group)
 	switch {
 	case !r.isFollowing(location) || location.has(needsReset) || !r.Network.HasCredit(location.master, network.Urgent),
-		lock.has(lockChangedValue) && r.holdBackStore(groupCell, location, lock), r.awaitsProtection(lock):
+		lock.has(lockChangedValue) && r.UnsentStores.holdBackStore(groupCell, location, lock), r.Protector.awaitsProtection(lock):
 		r.requireUpdates(groupCell, location)
 		r.flushGroup(groupCell)
 	case !lock.has(lockUpdating):
@@ -83,7 +83,7 @@ func (r *Requester) sendUpdate(group *store.Group, location *locationRecord, cel
 		})
 	}
 	if change.IsChanged {
-		r.recordStoreMessage(location, lock)
+		r.UnsentStores.recordStoreMessage(location, lock)
 	}
 }
 
@@ -137,7 +137,7 @@ func (r *Requester) confirmUpdate(cell arena.Cell, lock *lockRecord) {
 		r.Delegate.clearDelegated(lock) // the group is unmastered
 	}
 	lock.flags &^= lockUnconfirmed | lockConfirm | lockChangedValue
-	r.deleteUnsentStore(lock)
+	r.UnsentStores.deleteUnsentStore(lock)
 	if !lock.has(lockReadsValue) {
 		r.storeValueCopy(cell, lock, nil)
 	}

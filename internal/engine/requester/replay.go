@@ -22,6 +22,7 @@ const maxBatchCount = 128
 
 // Replayer is the part of the requester that passes its clients' replays to the masters.
 type Replayer struct {
+	*recordTable
 	requester *Requester
 	table     replay.Table
 	// savedSeals holds the predecessor's seals by group key, until the replay is finished.
@@ -33,7 +34,10 @@ type Replayer struct {
 }
 
 func newReplayer(r *Requester) Replayer {
-	return Replayer{requester: r, table: replay.NewTable(r.Memory.HeapBytes, min(cmp.Or(r.SliceLength, maxBatchCount), maxBatchCount))}
+	return Replayer{
+		recordTable: &r.recordTable, requester: r,
+		table: replay.NewTable(r.Memory.HeapBytes, min(cmp.Or(r.SliceLength, maxBatchCount), maxBatchCount)),
+	}
 }
 
 // isHeldBack reports whether a request must wait for the predecessor's removal.
@@ -117,7 +121,7 @@ func (p *Replayer) deleteReplay(chain *requestChain) {
 func (p *Replayer) freeIfFinished() {
 	if p.table.IsFinished() {
 		p.table.FreeMemory()
-		p.requester.deleteSavedSeals()
+		p.deleteSavedSeals()
 	}
 }
 
@@ -131,7 +135,7 @@ func (p *Replayer) sendRequest(chain *requestChain, class network.Class, message
 		Reference: message.Reference, Acquisition: message.Acquisition,
 		Ticket: replayed.Ticket, WaitingKind: replayed.Kind, IsConverting: replayed.IsConverting, AreValuesConfirmed: replayed.AreValuesConfirmed,
 	}
-	sent.HasSavedSeal = p.requester.findUnofferedSeal(chain.binding.group, message.Reference) != nil
+	sent.HasSavedSeal = p.findUnofferedSeal(chain.binding.group, message.Reference) != nil
 	for index, item := range message.Items[:message.ItemCount] {
 		sent.PreviousIDs[index] = replayed.Handles[item.Kind]
 	}
@@ -151,7 +155,7 @@ func (p *Replayer) acceptAnswer(sender view.MemberID, chain *requestChain, answe
 	case !isFound:
 		return false
 	case answer.Outcome == peer.OutcomeWouldBlock:
-		r.offerSavedSeal(groupCell, answer.Reference)
+		p.offerSavedSeal(groupCell, answer.Reference)
 		r.postponeRequest(groupCell, cell)
 	case answer.Outcome == peer.OutcomeRefused:
 		r.postponeRequest(groupCell, cell)

@@ -20,13 +20,13 @@ func hashRequest(id SessionID, requestID uint32) uint32 {
 	return arena.HashPair(uint32(id), requestID>>4) + requestID&15
 }
 
-func (r *Requester) hashRequestRecord(detailCell arena.Cell) uint32 {
+func (r *recordTable) hashRequestRecord(detailCell arena.Cell) uint32 {
 	detail := r.getDetail(detailCell)
 	return hashRequest(r.getBinding(detail.binding).session, detail.id)
 }
 
 // findRequest returns the request with the given ID that has not failed, or zero.
-func (r *Requester) findRequest(id SessionID, requestID uint32) arena.Cell {
+func (r *recordTable) findRequest(id SessionID, requestID uint32) arena.Cell {
 	for cell := r.requests.GetFirst(hashRequest(id, requestID)); cell != 0; cell = r.requests.GetNext(cell) {
 		if detail := r.getDetail(cell); detail.id == requestID && r.getBinding(detail.binding).session == id {
 			return r.getLock(detail.locks[0]).parent
@@ -53,7 +53,7 @@ type requestChain struct {
 }
 
 // loadChain fills chain for the request in cell, and returns it.
-func (r *Requester) loadChain(chain *requestChain, cell arena.Cell) *requestChain {
+func (r *recordTable) loadChain(chain *requestChain, cell arena.Cell) *requestChain {
 	request := r.getRequest(cell)
 	detail := r.getDetail(request.detail)
 	binding := r.getBinding(detail.binding)

@@ -11,14 +11,10 @@
 package requester
 
 import (
-	"errors"
-
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
-	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
@@ -46,98 +42,70 @@ type Counters struct {
 	HeldLocks, ClientLocks int64
 }
 
-// Requester is the requester role of one node.
+// Requester is the requester role of one node. Its own methods are the path of a request and of a release.
 type Requester struct {
-	*node.Node
+	recordTable
 	Counters Counters
-	Delegate Delegate
-	Replayer Replayer
 	// Waits, if not nil, is told of the waiting requests that have an owner.
 	Waits WaitObserver
 
-	output      Output
-	requests    *arena.Index
-	attachments arena.Attachments
-	combiner    combiner
-	ranges      rangeStore
-	sessions    sessionTable
-	reclaim     reclaimState
-	idle        node.IdleCache
-	seals       map[arena.Cell]*seal // by group
+	Delegate     Delegate
+	Replayer     Replayer
+	Collector    Collector
+	Inquirer     Inquirer
+	Protector    Protector
+	UnsentStores UnsentStores
+	Reclaimer    Reclaimer
+	Backoffs     Backoffs
+	Inspector    Inspector
+	combiner     combiner
+	backups      backupStore
+
+	output Output
+	idle   node.IdleCache
+	seals  map[arena.Cell]*seal // by group
 	// refusedSeals holds the groups whose seal lock has been refused since the last housekeeping.
 	refusedSeals map[arena.Cell]bool
 	// postponedGroups holds the groups that stay blocked until the next housekeeping.
 	postponedGroups map[arena.Cell]bool
-	// heldBackGroups holds the groups with a store for a suspect. Their cells may have been freed or reused.
-	heldBackGroups map[arena.Cell]bool
-
 	// refusedGroups holds the groups with refused registrations.
 	refusedGroups container.Queue[arena.Cell]
 
-	// inGroup and inSession are the two orders in which locks are visited.
-	inGroup, inSession traversal
 	// passes holds the unfinished pass of each group that has one.
-	passes                 map[arena.Cell]*pass
-	blocked                network.WaitQueue[arena.Cell] // groups
-	collections            network.WaitQueue[*collection]
-	expedited              network.WaitQueue[*collection]
-	inquiries              inquiryState
-	collectionsByReference map[peer.Reference]*collection
-	backoffs               backoffQueues
-	relocation             relocationState
-	protections            protectionState
-	unsentStores           unsentStores
+	passes     map[arena.Cell]*pass
+	blocked    network.WaitQueue[arena.Cell] // groups
+	relocation relocationState
 
 	// unreservedValueCount counts the copies of value blocks that are in flight for locks without lockReadsValue.
 	unreservedValueCount int
-	reclaimableCount     int
-	backupCount          int
 
 	// Scratch space that keeps the request path free of allocations.
-	event       wire.Event
-	keyBuffer   []byte
-	leafBuffer  []byte
-	values      [resource.KindCount]resource.Value
-	entryWriter peer.EntryWriter
+	event     wire.Event
+	keyBuffer []byte
 }
 
 // New returns the requester of host, and registers its message handlers there.
 func New(host *node.Node, output Output) (*Requester, error) {
 	r := &Requester{
-		Node:            host,
 		output:          output,
 		idle:            host.NewIdleCache(),
 		postponedGroups: make(map[arena.Cell]bool),
-		heldBackGroups:  make(map[arena.Cell]bool),
 		refusedSeals:    make(map[arena.Cell]bool),
 		seals:           make(map[arena.Cell]*seal),
 		refusedGroups:   container.NewQueue[arena.Cell](host.Memory.HeapBytes),
 		passes:          make(map[arena.Cell]*pass),
 		blocked:         network.NewWaitQueue[arena.Cell](host.Network),
-		collections:     network.NewWaitQueue[*collection](host.Network),
-		expedited:       network.NewWaitQueue[*collection](host.Network),
-		inquiries:       newInquiryState(host),
 	}
-	r.collections.FinishesLists, r.collectionsByReference = true, make(map[peer.Reference]*collection)
-	r.protections.byGroup, r.protections.byLock = make(map[arena.Cell]*protection), make(map[*lockRecord]*protection)
-	r.sessions.byID = []*session{internalSession: {}}
-	r.sessions.closing = container.NewQueue[SessionID](host.Memory.HeapBytes)
-	r.inGroup.getNext, r.inSession.getNext = r.getNextInGroup, r.getNextInSession
-	r.Replayer = newReplayer(r)
-	for level := range r.backoffs.levels {
-		r.backoffs.levels[level] = container.NewQueue[backoff](host.Memory.HeapBytes)
-	}
-	const initialBuckets, cellsPerBucket = 64, 16
-	var errs [2]error
-	r.requests, errs[0] = arena.NewIndex(host.Cells, initialBuckets, cellsPerBucket, r.hashRequestRecord)
-	r.attachments, errs[1] = arena.NewAttachments(host.Cells, cellsPerBucket)
-	if err := errors.Join(errs[:]...); err != nil {
-		r.Close()
+	records := &r.recordTable
+	if err := records.open(host); err != nil {
 		return nil, err
 	}
-	r.ranges = rangeStore{Cells: host.Cells, Attachments: r.attachments, Tag: store.TagRange}
-	r.combiner = combiner{Node: host, requester: r, rings: rings{host.Cells, r.attachments}}
-	r.Delegate = newDelegate(r)
+	r.Delegate, r.Replayer, r.Collector = newDelegate(r), newReplayer(r), newCollector(r)
+	r.Inquirer, r.Backoffs = newInquirer(records), newBackoffs(host, r.endBackoff)
+	r.Protector = newProtector(records, r, &r.Backoffs)
+	r.UnsentStores = newUnsentStores(records, r, &r.Protector)
+	r.Reclaimer, r.Inspector = Reclaimer{recordTable: records, requester: r}, Inspector{records, r}
+	r.combiner, r.backups = combiner{Node: host, requester: r, rings: rings{host.Cells, r.attachments}}, backupStore{recordTable: records}
 	r.registerHandlers(&host.Router)
 	return r, nil
 }
@@ -149,7 +117,7 @@ func (r *Requester) registerHandlers(router *peer.Router) {
 	peer.Handle(router, r.handleTicket)
 	peer.Handle(router, r.handleBlocking)
 	peer.Handle(router, r.handleValue)
-	peer.Handle(router, r.handleValueBackup)
+	peer.Handle(router, r.backups.handleValueBackup)
 	peer.Handle(router, r.handleSeal)
 	peer.Handle(router, r.Delegate.handleDelegation)
 	peer.Handle(router, r.Delegate.handleRecall)
@@ -162,35 +130,13 @@ func (r *Requester) registerHandlers(router *peer.Router) {
 	peer.Handle(router, r.handleNotMaster)
 	peer.Handle(router, r.handleRetry)
 	peer.Handle(router, r.handleUnmastered)
-	peer.Handle(router, r.handleCollect)
-	peer.Handle(router, r.handleExpediteCollection)
-}
-
-// Close unmaps the indexes.
-func (r *Requester) Close() {
-	r.requests.Close()
-	r.attachments.Close()
+	peer.Handle(router, r.Collector.handleCollect)
+	peer.Handle(router, r.Collector.handleExpediteCollection)
 }
 
 // CountRequests returns the number of unanswered requests.
 func (r *Requester) CountRequests() int {
 	return r.requests.Len() + r.Replayer.table.CountBatched() - r.sessions.byID[internalSession].requestCount
-}
-
-func (r *Requester) allocateCell(tag arena.Tag) arena.Cell {
-	r.Memory.RequesterCells++
-	return r.Cells.Allocate(tag)
-}
-
-func (r *Requester) freeCell(cell arena.Cell) {
-	r.Memory.RequesterCells--
-	r.Cells.Free(cell)
-}
-
-// reserveCells reserves cellCount cells, or returns them if it is negative.
-func (r *Requester) reserveCells(cellCount int) {
-	r.Memory.RequesterCells += cellCount
-	r.Cells.Reserve(cellCount)
 }
 
 // selectFlags returns flags if condition holds, and else none.

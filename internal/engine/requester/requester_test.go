@@ -49,7 +49,7 @@ func TestRequesterFollowsOneGenerationAndKeepsALockUntilItsReleaseIsConfirmed(t 
 		t.Fatalf("%d locks remain at the release %+v, expected one at %+v", tested.Counters.ClientLocks, release, address)
 	}
 	nodetest.SendMessage(host, peer.Released{LockAddress: address})
-	if err := tested.CheckAccounting(); err != nil || tested.Counters.ClientLocks != 0 {
+	if err := tested.Inspector.CheckAccounting(); err != nil || tested.Counters.ClientLocks != 0 {
 		t.Errorf("%d locks remain after the confirmation: %v", tested.Counters.ClientLocks, err)
 	}
 }

@@ -47,10 +47,10 @@ type ReplayedMembers struct {
 }
 
 // ListReplayedMembers returns the members that will send no further replay.
-func (r *Requester) ListReplayedMembers() ReplayedMembers {
-	members := ReplayedMembers{WorkerVersion: r.Network.WorkerVersion}
-	for index := range r.View.Members {
-		if id := r.View.Members[index].ID; r.FindPredecessor(id) == 0 {
+func (p *Replayer) ListReplayedMembers() ReplayedMembers {
+	members := ReplayedMembers{WorkerVersion: p.Network.WorkerVersion}
+	for index := range p.View.Members {
+		if id := p.View.Members[index].ID; p.FindPredecessor(id) == 0 {
 			members.Servers = append(members.Servers, id)
 		}
 	}
@@ -59,45 +59,45 @@ func (r *Requester) ListReplayedMembers() ReplayedMembers {
 
 // RestoreSeals takes seals that the predecessor held at its exit, and any result of its ListReplayedMembers.
 // It is called at most once, before the first replay.
-func (r *Requester) RestoreSeals(filters map[string]resource.Filter, replayedMembers ReplayedMembers) {
-	r.Replayer.replayedMembers = replayedMembers
-	r.Replayer.savedSeals = make(map[string]*savedSeal, len(filters))
+func (p *Replayer) RestoreSeals(filters map[string]resource.Filter, replayedMembers ReplayedMembers) {
+	p.replayedMembers = replayedMembers
+	p.savedSeals = make(map[string]*savedSeal, len(filters))
 	for key, filter := range filters {
 		if len(filter) > 0 && len(filter) <= peer.MaxSealLength {
-			r.Replayer.savedSeals[key] = &savedSeal{filter: slices.Clone(filter)}
-			*r.Memory.HeapBytes += len(key) + len(filter)
+			p.savedSeals[key] = &savedSeal{filter: slices.Clone(filter)}
+			*p.Memory.HeapBytes += len(key) + len(filter)
 		}
 	}
 }
 
-func (r *Requester) deleteSavedSeals() {
-	for key, saved := range r.Replayer.savedSeals {
-		*r.Memory.HeapBytes -= len(key) + len(saved.filter)
+func (p *Replayer) deleteSavedSeals() {
+	for key, saved := range p.savedSeals {
+		*p.Memory.HeapBytes -= len(key) + len(saved.filter)
 	}
-	r.Replayer.savedSeals = nil
+	p.savedSeals = nil
 }
 
 // findUnofferedSeal returns the saved seal of a group if the copy with the given reference may need it, or nil.
-func (r *Requester) findUnofferedSeal(groupCell arena.Cell, reference peer.Reference) *savedSeal {
-	if len(r.Replayer.savedSeals) == 0 || r.findGrantedSeal(groupCell) != nil {
+func (p *Replayer) findUnofferedSeal(groupCell arena.Cell, reference peer.Reference) *savedSeal {
+	if len(p.savedSeals) == 0 || p.requester.findGrantedSeal(groupCell) != nil {
 		return nil
 	}
-	saved := r.Replayer.savedSeals[string(r.Groups.LoadKey(r.Groups.Get(groupCell)))]
+	saved := p.savedSeals[string(p.Groups.LoadKey(p.Groups.Get(groupCell)))]
 	// Any other member may have replayed a child's file into a copy without the seal. After its exit, no copy shows that.
 	mayHaveIgnoredSeal := func(id view.MemberID) bool {
-		return !r.Network.IsWorker(id) && !slices.Contains(r.Replayer.replayedMembers.Servers, id) // the master checks the workers
+		return !p.Network.IsWorker(id) && !slices.Contains(p.replayedMembers.Servers, id) // the master checks the workers
 	}
-	if saved == nil || saved.offeredTo == reference || slices.ContainsFunc(r.Network.Replaced, mayHaveIgnoredSeal) {
+	if saved == nil || saved.offeredTo == reference || slices.ContainsFunc(p.Network.Replaced, mayHaveIgnoredSeal) {
 		return nil
 	}
 	return saved
 }
 
-func (r *Requester) offerSavedSeal(groupCell arena.Cell, reference peer.Reference) {
-	if saved := r.findUnofferedSeal(groupCell, reference); saved != nil {
+func (p *Replayer) offerSavedSeal(groupCell arena.Cell, reference peer.Reference) {
+	if saved := p.findUnofferedSeal(groupCell, reference); saved != nil {
 		saved.offeredTo = reference
-		network.Send(r.Network, r.getLocation(groupCell).master, peer.SavedSeal{
-			Reference: reference, Filter: saved.filter, WorkerVersion: r.Replayer.replayedMembers.WorkerVersion,
+		network.Send(p.Network, p.getLocation(groupCell).master, peer.SavedSeal{
+			Reference: reference, Filter: saved.filter, WorkerVersion: p.replayedMembers.WorkerVersion,
 		})
 	}
 }

@@ -29,7 +29,7 @@ func (t *traversal) skipLock(cell arena.Cell) {
 
 // visitLocks calls visit for the locks from cell on, at least for one, until the work budget ends or visit returns
 // false without effect. It returns the next lock to visit, or zero. visit may delete any lock.
-func (r *Requester) visitLocks(order *traversal, cell arena.Cell, visit func(arena.Cell, *lockRecord) bool) arena.Cell {
+func (r *recordTable) visitLocks(order *traversal, cell arena.Cell, visit func(arena.Cell, *lockRecord) bool) arena.Cell {
 	if order.next != 0 {
 		panic(fmt.Sprintf("requester: a traversal from lock %d is nested in one at lock %d", cell, order.next))
 	}
@@ -45,21 +45,21 @@ func (r *Requester) visitLocks(order *traversal, cell arena.Cell, visit func(are
 }
 
 // getFirstLock returns the first lock of a binding, or zero if bindingCell is zero.
-func (r *Requester) getFirstLock(bindingCell arena.Cell) arena.Cell {
+func (r *recordTable) getFirstLock(bindingCell arena.Cell) arena.Cell {
 	if bindingCell == 0 {
 		return 0
 	}
 	return r.skipLeaf(r.getBinding(bindingCell).locks)
 }
 
-func (r *Requester) skipLeaf(cell arena.Cell) arena.Cell {
+func (r *recordTable) skipLeaf(cell arena.Cell) arena.Cell {
 	if r.Cells.GetTag(cell) == store.TagLeaf {
 		return lockList.GetLinks(r.Cells, cell).Next
 	}
 	return cell
 }
 
-func (r *Requester) getNextInGroup(cell arena.Cell) arena.Cell {
+func (r *recordTable) getNextInGroup(cell arena.Cell) arena.Cell {
 	lock := r.getLock(cell)
 	bindingCell := r.getBindingCell(lock)
 	binding := r.getBinding(bindingCell)
@@ -69,7 +69,7 @@ func (r *Requester) getNextInGroup(cell arena.Cell) arena.Cell {
 	return r.getFirstLock(groupBindingList.GetNext(r.Cells, r.getLocation(binding.group).bindings, bindingCell))
 }
 
-func (r *Requester) getNextInSession(cell arena.Cell) arena.Cell {
+func (r *recordTable) getNextInSession(cell arena.Cell) arena.Cell {
 	lock := r.getLock(cell)
 	bindingCell := r.getBindingCell(lock)
 	binding := r.getBinding(bindingCell)

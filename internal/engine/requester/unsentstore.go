@@ -16,9 +16,9 @@ import (
 // without power stays open, so a store is held back while its master is a suspect. Its group sends no request meanwhile.
 
 const (
-	// unsentStoreCost is the memory that an entry of unsentStores is charged.
+	// unsentStoreCost is the memory that an entry of UnsentStores.positions is charged.
 	unsentStoreCost = 64
-	// heldBackGroupCost is that of an entry of Requester.heldBackGroups.
+	// heldBackGroupCost is that of an entry of UnsentStores.heldBackGroups.
 	heldBackGroupCost = 16
 	// maxUnsentStoreCount bounds the work of PrepareView.
 	maxUnsentStoreCount = 1 << 16
@@ -27,97 +27,109 @@ const (
 // storePosition locates the first message of a store in the link to the master of generation. It is zero while no link has one.
 type storePosition struct{ generation, offset uint64 }
 
-// unsentStores holds the locks whose unconfirmed store may not have left the node.
-type unsentStores map[*lockRecord]storePosition
-
-// addUnsentStore takes a PW or EX lock that has just stored a value block. Without memory, the store counts as sent.
-func (r *Requester) addUnsentStore(lock *lockRecord) {
-	if len(r.unsentStores) == maxUnsentStoreCount || !r.Memory.CanAllocate(store.CountHeapCells(unsentStoreCost), r.Memory.Admission) {
-		return
-	}
-	if r.unsentStores == nil {
-		r.unsentStores = make(unsentStores)
-	}
-	r.unsentStores[lock] = storePosition{}
-	*r.Memory.HeapBytes += unsentStoreCost
+// UnsentStores is the part of the requester that knows which stores may not have left the node.
+type UnsentStores struct {
+	*recordTable
+	flusher   groupFlusher
+	protector *Protector
+	// positions holds the locks with such a store, while it is unconfirmed.
+	positions map[*lockRecord]storePosition
+	// heldBackGroups holds the groups with a store for a suspect. Their cells may have been freed or reused.
+	heldBackGroups map[arena.Cell]bool
 }
 
-func (r *Requester) deleteUnsentStore(lock *lockRecord) {
-	if _, isFound := r.unsentStores[lock]; isFound {
-		delete(r.unsentStores, lock)
-		*r.Memory.HeapBytes -= unsentStoreCost
+func newUnsentStores(records *recordTable, flusher groupFlusher, protector *Protector) UnsentStores {
+	return UnsentStores{recordTable: records, flusher: flusher, protector: protector, heldBackGroups: make(map[arena.Cell]bool)}
+}
+
+// addUnsentStore takes a PW or EX lock that has just stored a value block. Without memory, the store counts as sent.
+func (u *UnsentStores) addUnsentStore(lock *lockRecord) {
+	if len(u.positions) == maxUnsentStoreCount || !u.Memory.CanAllocate(store.CountHeapCells(unsentStoreCost), u.Memory.Admission) {
+		return
+	}
+	if u.positions == nil {
+		u.positions = make(map[*lockRecord]storePosition)
+	}
+	u.positions[lock] = storePosition{}
+	*u.Memory.HeapBytes += unsentStoreCost
+}
+
+func (u *UnsentStores) deleteUnsentStore(lock *lockRecord) {
+	if _, isFound := u.positions[lock]; isFound {
+		delete(u.positions, lock)
+		*u.Memory.HeapBytes -= unsentStoreCost
 	}
 }
 
 // TrimUnsentStores frees the map if it is empty, since a map never shrinks.
-func (r *Requester) TrimUnsentStores() {
-	if len(r.unsentStores) == 0 {
-		r.unsentStores = nil
+func (u *UnsentStores) TrimUnsentStores() {
+	if len(u.positions) == 0 {
+		u.positions = nil
 	}
 }
 
 // recordStoreMessage follows the queuing of a lock's message that changes the value block.
-func (r *Requester) recordStoreMessage(location *locationRecord, lock *lockRecord) {
-	switch position, isFound := r.unsentStores[lock]; {
+func (u *UnsentStores) recordStoreMessage(location *locationRecord, lock *lockRecord) {
+	switch position, isFound := u.positions[lock]; {
 	case !isFound || position.generation != 0:
-	case location.master == r.Self:
-		r.deleteUnsentStore(lock)
-	case r.MayBeRunning(location.master): // else the message has been dropped
-		r.unsentStores[lock] = storePosition{location.generation.Load(), r.Network.GetMessageEndOffset(location.master)}
+	case location.master == u.Self:
+		u.deleteUnsentStore(lock)
+	case u.MayBeRunning(location.master): // else the message has been dropped
+		u.positions[lock] = storePosition{location.generation.Load(), u.Network.GetMessageEndOffset(location.master)}
 	}
 }
 
 // PrepareView precedes the node's move to next, which ends the links to the daemons that it removes or replaces.
-func (r *Requester) PrepareView(next *view.View) {
-	for lock, position := range r.unsentStores {
-		location := r.getLocation(r.getLockBinding(lock).group)
+func (u *UnsentStores) PrepareView(next *view.View) {
+	for lock, position := range u.positions {
+		location := u.getLocation(u.getLockBinding(lock).group)
 		// A later generation may have received the store, or have been rebuilt without the lock.
 		if location.state != locationKnown || location.generation.Load() != position.generation {
 			continue
 		}
 		if master := next.FindMember(location.master); (master == nil || master.Successor != 0) &&
-			r.Network.IsUnsent(location.master, position.offset) {
-			r.unsentStores[lock] = storePosition{}
+			u.Network.IsUnsent(location.master, position.offset) {
+			u.positions[lock] = storePosition{}
 		}
 	}
 }
 
 // holdBackStore reports whether a dirty lock has an unsent store for a suspect, and then makes its group wait.
-func (r *Requester) holdBackStore(groupCell arena.Cell, location *locationRecord, lock *lockRecord) bool {
-	if position, isFound := r.unsentStores[lock]; !isFound || position.generation != 0 || !slices.Contains(r.Network.SuspectedServers, location.master) {
+func (u *UnsentStores) holdBackStore(groupCell arena.Cell, location *locationRecord, lock *lockRecord) bool {
+	if position, isFound := u.positions[lock]; !isFound || position.generation != 0 || !slices.Contains(u.Network.SuspectedServers, location.master) {
 		return false
 	}
-	if !r.heldBackGroups[groupCell] {
-		r.heldBackGroups[groupCell] = true
-		*r.Memory.HeapBytes += heldBackGroupCost
+	if !u.heldBackGroups[groupCell] {
+		u.heldBackGroups[groupCell] = true
+		*u.Memory.HeapBytes += heldBackGroupCost
 	}
 	return true
 }
 
 // awaitsSuspect reports whether holdBackStore keeps a group with a known master from sending.
-func (r *Requester) awaitsSuspect(groupCell arena.Cell, location *locationRecord) bool {
-	return r.heldBackGroups[groupCell] && slices.Contains(r.Network.SuspectedServers, location.master)
+func (u *UnsentStores) awaitsSuspect(groupCell arena.Cell, location *locationRecord) bool {
+	return u.heldBackGroups[groupCell] && slices.Contains(u.Network.SuspectedServers, location.master)
 }
 
 // ResumeHeldBackGroups follows each change of the suspects.
-func (r *Requester) ResumeHeldBackGroups() {
-	for _, groupCell := range slices.Sorted(maps.Keys(r.heldBackGroups)) {
-		location := r.findLocationByCell(groupCell)
-		if location != nil && location.state == locationKnown && r.awaitsSuspect(groupCell, location) {
+func (u *UnsentStores) ResumeHeldBackGroups() {
+	for _, groupCell := range slices.Sorted(maps.Keys(u.heldBackGroups)) {
+		location := u.findLocationByCell(groupCell)
+		if location != nil && location.state == locationKnown && u.awaitsSuspect(groupCell, location) {
 			continue
 		}
-		delete(r.heldBackGroups, groupCell)
-		if *r.Memory.HeapBytes -= heldBackGroupCost; location != nil && !location.has(isBlocked) {
-			r.blockGroup(groupCell, 0, network.Urgent)
+		delete(u.heldBackGroups, groupCell)
+		if *u.Memory.HeapBytes -= heldBackGroupCost; location != nil && !location.has(isBlocked) {
+			u.flusher.blockGroup(groupCell, 0, network.Urgent)
 		}
 	}
 }
 
 // hasUnsentStore reports whether no master has received, or will receive, the messages so far of the lock's store.
-func (r *Requester) hasUnsentStore(lock *lockRecord) bool {
+func (u *UnsentStores) hasUnsentStore(lock *lockRecord) bool {
 	if !lock.has(lockChangedValue) {
 		return false
 	}
-	position, isFound := r.unsentStores[lock]
-	return isFound && position.generation == 0 || r.awaitsProtection(lock)
+	position, isFound := u.positions[lock]
+	return isFound && position.generation == 0 || u.protector.awaitsProtection(lock)
 }

@@ -41,8 +41,8 @@ func (r *Requester) storeValueCopy(cell arena.Cell, lock *lockRecord, value *res
 	if lock.has(lockHasValue) {
 		r.attachments.DeleteBlob(cell, store.TagValueCopy, 0)
 		r.countValueCopy(lock, -1)
-		r.dropProtection(lock)
-		r.deleteUnsentStore(lock)
+		r.Protector.dropProtection(lock)
+		r.UnsentStores.deleteUnsentStore(lock)
 		lock.flags &^= lockHasValue
 	}
 	if value != nil {
@@ -62,7 +62,7 @@ func (r *Requester) countValueCopy(lock *lockRecord, change int) {
 }
 
 // loadValueCopy returns the lock's copy of the value block in r.values[index], or nil.
-func (r *Requester) loadValueCopy(cell arena.Cell, lock *lockRecord, index int) *resource.Value {
+func (r *recordTable) loadValueCopy(cell arena.Cell, lock *lockRecord, index int) *resource.Value {
 	if !lock.has(lockHasValue) {
 		return nil
 	}

@@ -25,7 +25,7 @@ func (r *Requester) IsRelocating() bool { return r.relocation.isRunning }
 func (r *Requester) ContinueRelocation() {
 	r.relocation.cursor = r.Cells.Scan(r.relocation.cursor, store.TagGroup, func(groupCell arena.Cell) {
 		location := r.findLocationByCell(groupCell)
-		needsProtection := r.protections.byGroup[groupCell] != nil
+		needsProtection := r.Protector.byGroup[groupCell] != nil
 		if location == nil || r.isFollowing(location) && !needsProtection && (!r.hasDemotedMaster(location) || !r.isAwaited(location)) {
 			return
 		}
@@ -39,9 +39,6 @@ func (r *Requester) ContinueRelocation() {
 	})
 	r.relocation.isRunning = r.relocation.cursor != 0
 }
-
-// maxUserCheckCount bounds the locks that mayHaveLock examines.
-const maxUserCheckCount = 512
 
 // PrepareReport reports whether the new directory of a group's shard must list the node as a user. If not,
 // the node will not use the group before that directory has answered a lookup. The group may be deleted.
@@ -65,17 +62,5 @@ func (r *Requester) PrepareReport(groupCell arena.Cell) (isUser bool) {
 		location.state = locationUnknown // the earlier directory may still answer
 	}
 	r.flushGroup(groupCell)
-	return false
-}
-
-// mayHaveLock reports whether a lock of a group matches, or the group has too many to tell.
-func (r *Requester) mayHaveLock(location *locationRecord, matches func(*lockRecord) bool) bool {
-	cell := r.getFirstLock(location.bindings)
-	for count := 0; cell != 0; count++ {
-		if count == maxUserCheckCount || matches(r.getLock(cell)) {
-			return true
-		}
-		cell = r.getNextInGroup(cell)
-	}
 	return false
 }

@@ -29,8 +29,8 @@ var mutations = []mutation{
 	{"replay waits for a running absent node", "master/replay.go", "partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning)", "false"},
 	{"adoption invalidates a writer's value", "master/replay.go", "if current.mayHaveLostStore() {", "if false {"},
 	{"generation check", "requester/answer.go", " && getReference(group, location) == reference", ""},
-	{"superseding at collection", "requester/collect.go", "if !r.supersede(started.group, started.Generation) {", "if false {"},
-	{"key request of a user that follows another generation", "requester/collect.go", "location == nil && r.hasLocationWithHash(started.Hash)", "false"},
+	{"superseding at collection", "requester/collect.go", "if !c.requester.supersede(started.group, started.Generation) {", "if false {"},
+	{"key request of a user that follows another generation", "requester/collect.go", "location == nil && c.hasLocationWithHash(started.Hash)", "false"},
 	{"lookup adds a user", "directory/lookup.go", "d.addUser(entry, lookup.Requester) || ", ""},
 	{"commit adds a user", "directory/lookup.go", "message.IsUser && d.addUser(entry, sender)", "false"},
 	{"report adds a user", "directory/shard.go", "d.addUser(entry, source.id)", ""},
@@ -164,8 +164,8 @@ var valueMutations = []mutation{
 	{"result of a former directory is ignored", "master/target.go", "if message.ShardEpoch != m.GetShard(message.Hash).Epoch {", "if false {"},
 	{"failed commit keeps a frozen value", "master/target.go", ", !isCommitted && m.canOutlastDirectory(current) && current.outgoing.mayBeActivated", ""},
 	{"unread value waits for protection", "requester/client.go", "r.requireProtection(lock)", ""},
-	{"unprotected value is collected", "requester/collect.go", " || r.hasUnsentStore(lock)", ""},
-	{"unsent store is collected", "recovery/recovery.go", "r.requester.PrepareView(next)", ""},
+	{"unprotected value is collected", "requester/collect.go", " || r.UnsentStores.hasUnsentStore(lock)", ""},
+	{"unsent store is collected", "recovery/recovery.go", "r.requester.UnsentStores.PrepareView(next)", ""},
 	{"sent store is not collected", "link/link.go", "return offset > l.readLimitOffset", "return true"},
 	{"store is unsent only in its generation", "requester/unsentstore.go", " || location.generation.Load() != position.generation", ""},
 }
@@ -173,10 +173,10 @@ var valueMutations = []mutation{
 // backupMutations are caught by a script or by TestSeedsWithValuesAndRestarts.
 var backupMutations = []mutation{
 	{"writer waits for the revocation", "master/revocation.go", " && m.Network.HasProcessed(awaited.member, awaited.offset)", ""},
-	{"revocation deletes the backup", "requester/backup.go", "r.deleteBackup(cell)\n\t\treturn", "return"},
+	{"revocation deletes the backup", "requester/backup.go", "b.deleteBackup(cell)\n\t\treturn", "return"},
 	{"migration waits for the revocation", "master/source.go", "if m.canEndTransfer(current) {", "if true {"},
 	{"backup is of the last generation", "requester/backup.go", "backup.generation.Load() == job.supersededGeneration", "true"},
-	{"demotion ends a backup", "requester/backup.go", " && backup.demotedEpoch == r.View.FindMember(r.Self).DemotedEpoch", ""},
+	{"demotion ends a backup", "requester/backup.go", " && backup.demotedEpoch == b.View.FindMember(b.Self).DemotedEpoch", ""},
 	{"no backup beside a writer", "master/backup.go", " || m.Table.HasWriter(target)", ""},
 }
 
