@@ -11,6 +11,6 @@ A first version predicted the coordinator's decision, which a model-made test sh
 SIGINT ends that wait, and the node then keeps its vote.
 
 **Cost.** In a drain of all nodes, the voters leave after the last job. A coordinator of 23c630f ignores the offer of a vote, as a model-made test of a mixed cluster showed.
-So after twice `failure_timeout` the voter asks to leave anyway, if all other voters are active. That was checked only with both programs, outside the test suite.
+So after twice `failure_timeout` the voter asked to leave anyway, if all other voters were active. That fallback was deleted once such a coordinator could no longer connect.
 
-**Tests.** `TestDrainOfAllNodesServesTheLastJob`, `TestDrainOfANeededVoterCanBeCanceled`, `TestDrainedVoterAsksToLeaveIfItsOfferIsIgnored`, `TestDrainBesideAStoppingVoterCanBeCanceled`.
+**Tests.** `TestDrainOfAllNodesServesTheLastJob`, `TestDrainOfANeededVoterCanBeCanceled`, `TestDrainBesideAStoppingVoterCanBeCanceled`.

@@ -205,7 +205,6 @@ func (r *drainer) waitUntilDrained(keepsVote bool, offerVote func()) error {
 	} else {
 		d.runner.Drain()
 	}
-	var offerTime time.Time
 	for mayLeave := keepsVote; ; {
 		var failure error
 		var state drainState
@@ -218,12 +217,11 @@ func (r *drainer) waitUntilDrained(keepsVote bool, offerVote func()) error {
 		if state.releaseDeadline != 0 || state.failure != nil { // The node leaves in any case.
 			d.runner.ForceDrain()
 		}
-		if mayLeave = keepsVote || state.awaitsVote && r.canLeaveVoters(offerTime); mayLeave || !state.awaitsVote {
+		if mayLeave = keepsVote || state.awaitsVote && !d.runner.GetLocalStatus().IsVoter; mayLeave || !state.awaitsVote {
 			time.Sleep(drainPollInterval)
 		} else if keepsVote = state.releaseDeadline != 0 || r.isClusterDrained(); keepsVote {
 			d.runner.Stop()
 		} else {
-			offerTime = cmp.Or(offerTime, time.Now())
 			offerVote()
 			time.Sleep(votePollInterval)
 		}
