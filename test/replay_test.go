@@ -568,7 +568,7 @@ func TestReplayOfAFullNode(t *testing.T) {
 	// It is not parallel, since it would take the CPU from the tests that depend on timeouts.
 	c := &testCluster{clustertest.Start(t, localcluster.Options{NodeCount: 5, MemoryCap: 1500 << 20}), t}
 	client := c.dial(5)
-	fillNode(t, client, getFrame)
+	fillNode(t, client, lockPattern{getPath: getFramePath})
 	knownissue.Logf(t, "the first daemon has used %.2f s of CPU to get the locks", c.getNodeStatus(5).Process.CPUSeconds)
 	for _, stopDaemon := range []func(int) error{c.TerminateNode, c.KillNode, c.TerminateNode, c.KillNode} {
 		startTime := time.Now()
@@ -584,7 +584,7 @@ func TestReplayOfAFullNode(t *testing.T) {
 		if heldCount := status.Engine.HeldLocks; heldCount != lockCount {
 			t.Fatalf("the node holds %d locks, expected %d", heldCount, lockCount)
 		}
-		c.requireBlocked(1, getFrame(lockCount/2))
+		c.requireBlocked(1, newResource(getFramePath(lockCount/2)))
 		time.Sleep(observationTime)
 	}
 	c.requireNoFence()

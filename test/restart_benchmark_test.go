@@ -15,15 +15,25 @@ import (
 // fullNodeLockCount is the number of locks of one of a studio's nodes.
 const fullNodeLockCount = 1_250_000
 
-// fillNode has client take fullNodeLockCount locks in PR.
-func fillNode(t testing.TB, client *loftlock.Client, getResource func(index int) loftlock.Resource) {
+// lockPattern names the files on which a node holds one kind in PR, or with hasAllKinds all three as a studio's reader does.
+type lockPattern struct {
+	getPath     func(index int) string
+	hasAllKinds bool
+}
+
+// fillNode has client take fullNodeLockCount locks, rounded up to whole files, and returns their number.
+func fillNode(t testing.TB, client *loftlock.Client, pattern lockPattern) (lockCount int) {
 	const maxPendingCount = 4096
 	var grants sync.WaitGroup
 	slots := make(chan struct{}, maxPendingCount)
-	for index := range fullNodeLockCount {
+	modes, kindCount := loftlock.FileModes{loftlock.Write: loftlock.PR}, 1
+	if pattern.hasAllKinds {
+		modes[loftlock.Meta], modes[loftlock.Open], kindCount = loftlock.PR, loftlock.CR, 3
+	}
+	for ; lockCount < fullNodeLockCount; lockCount += kindCount {
 		slots <- struct{}{}
 		grants.Add(1)
-		_, err := client.LockAsync(getResource(index), loftlock.PR, func(result loftlock.Result) {
+		_, err := client.LockFileAsync(loftlock.File{Path: pattern.getPath(lockCount / kindCount)}, modes, func(result loftlock.Result) {
 			if <-slots; result.Err != nil {
 				t.Error(result.Err)
 			}
@@ -34,37 +44,39 @@ func fillNode(t testing.TB, client *loftlock.Client, getResource func(index int)
 		}
 	}
 	grants.Wait()
+	return lockCount
 }
 
-func getFrame(index int) loftlock.Resource {
+func getFramePath(index int) string {
 	const framesPerShot = 250
-	return newResource(fmt.Sprintf("/shows/a/shot%d/beauty.%04d.exr", index/framesPerShot, index%framesPerShot))
+	return fmt.Sprintf("/shows/a/shot%d/beauty.%04d.exr", index/framesPerShot, index%framesPerShot)
 }
 
-// getTexture returns a file without a frame number.
-func getTexture(index, filesPerDirectory int) loftlock.Resource {
-	return newResource(fmt.Sprintf("/shows/a/assets/set%d/texture-%xq.tx", index/filesPerDirectory, index))
+// getTexturePath returns a file without a frame number.
+func getTexturePath(index, filesPerDirectory int) string {
+	return fmt.Sprintf("/shows/a/assets/set%d/texture-%xq.tx", index/filesPerDirectory, index)
 }
 
 // BenchmarkRestart measures how long a call waits, from the signal on, if the daemon of a full node is restarted. SIGTERM and SIGKILL
 // alternate. In the rows with a round trip, two of the four other nodes are that far away, and so is one of the three voters.
 func BenchmarkRestart(b *testing.B) {
-	for _, names := range []struct {
-		name        string
-		getResource func(int) loftlock.Resource
+	for _, row := range []struct {
+		name string
+		lockPattern
 	}{
-		{"frames", getFrame},
-		{"shuffled", func(index int) loftlock.Resource { return getFrame(index * 7919 % fullNodeLockCount) }},
-		{"directories", func(index int) loftlock.Resource { return getTexture(index, 30) }},
-		{"one-directory", func(index int) loftlock.Resource { return getTexture(index, fullNodeLockCount) }},
+		{"three-kinds", lockPattern{getPath: getFramePath, hasAllKinds: true}},
+		{"frames", lockPattern{getPath: getFramePath}},
+		{"shuffled", lockPattern{getPath: func(index int) string { return getFramePath(index * 7919 % fullNodeLockCount) }}},
+		{"directories", lockPattern{getPath: func(index int) string { return getTexturePath(index, 30) }}},
+		{"one-directory", lockPattern{getPath: func(index int) string { return getTexturePath(index, fullNodeLockCount) }}},
 	} {
 		for _, roundTrip := range []time.Duration{0, 40 * time.Millisecond} {
-			b.Run(fmt.Sprint(names.name, "/", roundTrip), func(b *testing.B) { measureRestart(b, names.getResource, roundTrip) })
+			b.Run(fmt.Sprint(row.name, "/", roundTrip), func(b *testing.B) { measureRestart(b, row.lockPattern, roundTrip) })
 		}
 	}
 }
 
-func measureRestart(b *testing.B, getResource func(int) loftlock.Resource, roundTrip time.Duration) {
+func measureRestart(b *testing.B, pattern lockPattern, roundTrip time.Duration) {
 	const node = 5
 	require := func(err error) {
 		if b.Helper(); err != nil {
@@ -73,7 +85,8 @@ func measureRestart(b *testing.B, getResource func(int) loftlock.Resource, round
 	}
 	cluster := clustertest.Start(b, selectBinary(localcluster.Options{NodeCount: node, MemoryCap: 1500 << 20, UseProxies: roundTrip > 0}))
 	client := clustertest.Dial(b, cluster, node)
-	if fillNode(b, client, getResource); roundTrip > 0 {
+	lockCount := fillNode(b, client, pattern)
+	if roundTrip > 0 {
 		require(cluster.SetRoundTrip(3, node, roundTrip))
 		require(cluster.SetRoundTrip(4, node, roundTrip))
 	}
@@ -90,8 +103,8 @@ func measureRestart(b *testing.B, getResource func(int) loftlock.Resource, round
 		require(probe.Unlock(b.Context()))
 		status, err := cluster.GetNodeStatus(b.Context(), node)
 		require(err)
-		if cpuSeconds += status.Process.CPUSeconds; status.Engine.HeldLocks != fullNodeLockCount {
-			b.Fatalf("the node holds %d locks, expected %d", status.Engine.HeldLocks, fullNodeLockCount)
+		if cpuSeconds += status.Process.CPUSeconds; status.Engine.HeldLocks != int64(lockCount) {
+			b.Fatalf("the node holds %d locks, expected %d", status.Engine.HeldLocks, lockCount)
 		}
 	}
 	b.ReportMetric(0, "ns/op")

@@ -112,3 +112,23 @@ func TestAddressOfStoppedNodeIsReservedAndRefusesConnections(t *testing.T) {
 		}
 	}
 }
+
+func TestRoundTripDelaysBothDirections(t *testing.T) {
+	const roundTrip = 40 * time.Millisecond
+	c, listeners := newProxiedCluster(t)
+	requireNoError(t, c.SetRoundTrip(2, 1, roundTrip))
+	firstEnd, err := dialNode(c, 1, 2)
+	requireNoError(t, err)
+	defer firstEnd.Close()
+	secondEnd, err := listeners[2].Accept()
+	requireNoError(t, err)
+	defer secondEnd.Close()
+	for _, ends := range [][2]net.Conn{{firstEnd, secondEnd}, {secondEnd, firstEnd}} {
+		startTime := time.Now()
+		_, err := ends[0].Write([]byte{1})
+		requireNoError(t, errors.Join(err, readByte(ends[1], time.Minute)))
+		if delay := time.Since(startTime); delay < roundTrip/2 {
+			t.Errorf("a byte arrived after %v, expected at least %v", delay, roundTrip/2)
+		}
+	}
+}
