@@ -1,6 +1,7 @@
 package session
 
 import (
+	"sync"
 	"unsafe"
 
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
@@ -42,15 +43,7 @@ func (c *Client) sortRecords(recordCount uint32) []uint32 {
 	if recordCount < minSortedCount || !c.areRecordsScattered(recordCount) {
 		return nil
 	}
-	var hasher groupHasher
-	hashes, offsets := make([]uint16, recordCount), make([]uint32, 1<<16+1)
-	for firstIndex := uint32(0); firstIndex < recordCount; firstIndex += replayBatchCount {
-		c.mutex.Lock()
-		for index := firstIndex; index < min(firstIndex+replayBatchCount, recordCount, c.records.length); index++ {
-			hashes[index] = hasher.hashRecord(c.records.getRecord(index))
-		}
-		c.mutex.Unlock()
-	}
+	hashes, offsets := c.hashRecords(recordCount), make([]uint32, 1<<16+1)
 	for _, hash := range hashes {
 		offsets[int(hash)+1]++
 	}
@@ -63,6 +56,28 @@ func (c *Client) sortRecords(recordCount uint32) []uint32 {
 		offsets[hash]++
 	}
 	return order
+}
+
+// hashRecords uses several goroutines, since no replay can start before it ends.
+func (c *Client) hashRecords(recordCount uint32) []uint16 {
+	const hasherCount, partLength = 4, 4 * replayBatchCount
+	hashes := make([]uint16, recordCount)
+	for batchIndex := uint32(0); batchIndex < recordCount; batchIndex += hasherCount * partLength {
+		var hashers sync.WaitGroup
+		c.mutex.Lock()
+		endIndex := min(batchIndex+hasherCount*partLength, recordCount, c.records.length)
+		for firstIndex := batchIndex; firstIndex < endIndex; firstIndex += partLength {
+			hashers.Go(func() {
+				var hasher groupHasher
+				for index := firstIndex; index < min(firstIndex+partLength, endIndex); index++ {
+					hashes[index] = hasher.hashRecord(c.records.getRecord(index))
+				}
+			})
+		}
+		hashers.Wait()
+		c.mutex.Unlock()
+	}
+	return hashes
 }
 
 func (c *Client) areRecordsScattered(recordCount uint32) bool {
