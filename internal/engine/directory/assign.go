@@ -185,6 +185,11 @@ func (d *Directory) handleAssignResult(sender view.MemberID, message peer.Assign
 		d.setState(groupCell, entryPending)
 		return
 	}
+	if !d.completeUsers(groupCell) {
+		entry.master = 0
+		d.requireRecoveryScan()
+		return
+	}
 	d.setState(groupCell, entryOrphaned)
 	switch {
 	case message.Outcome == peer.AssignNoMemory:

@@ -77,6 +77,7 @@ func (d *Directory) logRemoval(groupCell arena.Cell, user view.MemberID) {
 // sendResult sends message once the backup has the changes of the shard so far. lookup is as in result.
 func sendResult[M peer.Message[M]](d *Directory, lookup peer.LookupID, receiver view.MemberID, class network.Class, timing network.Timing, message M) {
 	awaited := d.getBarrier(lookup.Hash)
+	d.sender.closeEarlyWindow(d.GetShardIndex(lookup.Hash)) // an early forward must not pass this result
 	d.results.add(result{lookup, receiver, class, timing, peer.Encode(&d.encoder, message), awaited})
 }
 
@@ -128,12 +129,12 @@ func (d *Directory) CanSendCopies() bool {
 func (d *Directory) SendCopies() { d.sender.continueCopies() }
 
 // CanApplyCopies reports whether ApplyCopies has work.
-func (d *Directory) CanApplyCopies() bool { return d.hasEndedInheritance || d.sender.hasMovedBarrier }
+func (d *Directory) CanApplyCopies() bool { return d.mustUpdateRounds || d.sender.hasMovedBarrier }
 
 // ApplyCopies has the rounds, the scan and the held results follow the copies that have ended.
 func (d *Directory) ApplyCopies() {
-	if d.hasEndedInheritance {
-		d.hasEndedInheritance = false
+	if d.mustUpdateRounds {
+		d.mustUpdateRounds = false
 		d.requireRecoveryScan()
 		d.UpdateRounds()
 		d.resumeAllLookups()

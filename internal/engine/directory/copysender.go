@@ -22,7 +22,9 @@ const (
 
 // outgoingCopy is a request for the entries of one shard. From sendingStalled on, the receiver also gets each change.
 type outgoingCopy struct {
-	phase    sendingPhase
+	phase sendingPhase
+	// hasRack is the node's HasRack at the time of the request.
+	hasRack  bool
 	receiver view.MemberID
 	token    uint32
 	// version is that of the last CopyEnd.
@@ -46,6 +48,8 @@ type copySender struct {
 	// in the link to the arbiter, or nothing. hasMovedBarrier is set once one has another member.
 	barriers        []barrier
 	hasMovedBarrier bool
+	// earlyCounts has, by shard, the number of early forwards since the barrier was last seen passed.
+	earlyCounts []uint8
 	// isDue is set if a request may be able to start, and isWaiting if one could not.
 	isDue, isWaiting bool
 
@@ -89,7 +93,7 @@ func (s *copySender) reset(shardIndex int) {
 // addRequest replaces any earlier request for the shard. Token zero only ends that.
 func (s *copySender) addRequest(shardIndex int, receiver view.MemberID, token uint32) {
 	if s.reset(shardIndex); token != 0 {
-		s.copies[shardIndex], s.isDue = outgoingCopy{phase: sendingRequested, receiver: receiver, token: token}, true
+		s.copies[shardIndex], s.isDue = outgoingCopy{phase: sendingRequested, hasRack: s.HasRack, receiver: receiver, token: token}, true
 	}
 }
 

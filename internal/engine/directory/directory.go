@@ -2,14 +2,15 @@
 //
 // lookup.go answers requesters and decides migrations. orphan.go and assign.go have the groups of a dead
 // master rebuilt, and takeover.go lets the same happen for one that is only demoted. backup.go logs each change to the shard's
-// backup, and results.go holds the answers until that, or the arbiter of arbiter.go, has acknowledged. copysender.go and copyreceiver.go
-// copy whole shards. shard.go and round.go confirm or rebuild the entries of a shard that has changed hands.
+// backup, and results.go holds the answers until that, or the arbiter of arbiter.go, has acknowledged. earlyforward.go
+// and missingusers.go have the exception. copysender.go and copyreceiver.go copy whole shards. shard.go and round.go confirm or rebuild the entries of a shard that has changed hands.
 //
 // Invariants:
 //   - Each change of a group's master takes a new generation, above every earlier one of its shard.
-//   - In a complete shard, an entry's users include every node that has, or without another lookup could get, a lock in the group.
+//   - In a complete shard, an entry's users include every node that has, or without another lookup could get, a lock in the group,
+//     unless the entry has the flag mayLackUsers.
 //   - A shard that is not complete rebuilds and creates no group.
-//   - A complete copy of a shard that has not been bypassed has each change that a result has revealed.
+//   - A complete copy of a shard that has not been bypassed has each change that a result has revealed, except the users of early forwards.
 package directory
 
 import (
@@ -50,8 +51,8 @@ type Directory struct {
 	receiver copyReceiver
 	arbiter  arbiter
 	encoder  peer.Coder
-	// hasEndedInheritance is set until the rounds and the scan have followed the end of a wait for a copy.
-	hasEndedInheritance bool
+	// mustUpdateRounds is set until the rounds and the scan have followed the end of a wait for a copy, or a new need for users.
+	mustUpdateRounds bool
 
 	sortedUsers map[*entryRecord][]view.MemberID
 	userBuffer  peer.MemberList
@@ -68,6 +69,7 @@ func New(host *node.Node) *Directory {
 	}
 	d.results = resultQueue{links: host.Network, heapBytes: host.Memory.HeapBytes}
 	d.sender = copySender{Node: host, source: d, copies: make([]outgoingCopy, len(d.shards)), barriers: make([]barrier, len(d.shards))}
+	d.sender.earlyCounts = make([]uint8, len(d.shards))
 	d.receiver = copyReceiver{Node: host, store: d, copies: make([]incomingCopy, len(d.shards)), queue: network.NewWaitQueue[uint16](host.Network)}
 	d.arbiter = arbiter{links: host.Network, bypassed: make(map[uint16]peer.CopyVersion)}
 	router := &host.Router
@@ -79,6 +81,7 @@ func New(host *node.Node) *Directory {
 	peer.Handle(router, d.handleCommit)
 	peer.Handle(router, d.handleAssignResult)
 	peer.Handle(router, d.handleReport)
+	peer.Handle(router, d.handleEarlyUser)
 	peer.Handle(router, d.handleInquiry)
 	peer.Handle(router, d.handleClaim)
 	peer.Handle(router, d.handleCopyRequest)
@@ -103,7 +106,9 @@ func (d *Directory) CountEntries() (total int) {
 func (d *Directory) CountRecovering() int {
 	count := d.CountEntries() - d.stateCounts[entryMastered]
 	for _, current := range d.rounds {
-		count += current.incompleteCount
+		if count += current.incompleteCount; current.needsUsers {
+			count += d.countIncompleteEntries(current)
+		}
 	}
 	return count
 }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"iter"
 	"unsafe"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
@@ -52,6 +53,8 @@ const (
 	isQueued
 	// isUnconfirmed is set on a copied entry until its master has reported it, or it has another.
 	isUnconfirmed
+	// mayLackUsers is set on a copied entry whose master may have got early forwards. See missingusers.go.
+	mayLackUsers
 )
 
 type usersRecord struct {
@@ -77,6 +80,17 @@ func (d *Directory) findEntryByCell(groupCell arena.Cell) *entryRecord {
 func (d *Directory) findEntryByKey(hash uint32, key []byte) (arena.Cell, *entryRecord) {
 	cell := d.Groups.Find(hash, key)
 	return cell, d.findEntryByCell(cell)
+}
+
+// eachEntryWithHash yields the groups with hash that have an entry.
+func (d *Directory) eachEntryWithHash(hash uint32) iter.Seq2[arena.Cell, *entryRecord] {
+	return func(yield func(arena.Cell, *entryRecord) bool) {
+		for cell := d.Groups.GetFirst(hash); cell != 0; cell = d.Groups.GetNext(cell) {
+			if entry := d.findEntryByCell(cell); entry != nil && d.Groups.Get(cell).Hash == hash && !yield(cell, entry) {
+				return
+			}
+		}
+	}
 }
 
 // findEntry returns the group whose entry has the reference's generation and the given state.
@@ -120,6 +134,7 @@ func (d *Directory) createEntry(hash uint32, key []byte, state entryState) (aren
 func (d *Directory) deleteEntry(groupCell arena.Cell) {
 	group, entry := d.Groups.Get(groupCell), d.getEntry(groupCell)
 	d.logRemoval(groupCell, 0)
+	d.setMayLackUsers(groupCell, false)
 	d.setState(groupCell, entryMastered)
 	d.stateCounts[entryMastered]--
 	d.getShard(group.Hash).entryCount--

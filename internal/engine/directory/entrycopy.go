@@ -19,6 +19,8 @@ func (d *Directory) exportState(groupCell arena.Cell) peer.EntryState {
 	if entry.state == entryMastered || entry.state == entryAssigned {
 		state.Master = entry.master
 	}
+	index := d.GetShardIndex(d.Groups.Get(groupCell).Hash)
+	state.MayLackUsers = entry.flags&mayLackUsers != 0 || d.shards[index].isOpen && d.sender.isWitness(index, state.Master)
 	if claim := d.claims[groupCell]; claim != nil && entry.state == entryMastered {
 		state.HasClaim, state.Claim = true, *claim
 	}
@@ -30,6 +32,9 @@ func (d *Directory) exportEntry(groupCell arena.Cell, token uint32) peer.EntryCo
 	group, entry := d.Groups.Get(groupCell), d.getEntry(groupCell)
 	if entry.generation.Load() == 0 {
 		entry.generation.Store(d.allocateGeneration())
+	}
+	if entry.flags&mayLackUsers != 0 && group.Location != 0 {
+		d.addUser(entry, d.Self) // the next owner does not ask this one
 	}
 	message := peer.EntryCopy{Hash: group.Hash, Token: token, Key: d.Groups.LoadKey(group), State: d.exportState(groupCell)}
 	if !message.State.HasUnlistedUsers {
@@ -43,6 +48,7 @@ func (d *Directory) importState(groupCell arena.Cell, state *peer.EntryState) {
 	entry := d.getEntry(groupCell)
 	entry.generation.Store(state.Generation)
 	entry.master, entry.flags = state.Master, entry.flags|wasServed|isUnconfirmed
+	d.setMayLackUsers(groupCell, state.MayLackUsers)
 	if state.KeepsValues {
 		entry.flags |= keepsValues
 	}

@@ -55,7 +55,7 @@ func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
 		d.forwardLookup(groupCell, &message)
 	case entry.flags&isUnmastered != 0 && entry.state != entryAssigned:
 		d.sendUnmastered(message.LookupID, entry.generation.Load())
-	case entry.state == entryAssigned, !shard.isComplete && !d.isServed(entry), d.Network.IsSilent(entry.master):
+	case entry.state == entryAssigned, entry.flags&mayLackUsers != 0 && !d.isServed(entry), !shard.isComplete && !d.isServed(entry), d.Network.IsSilent(entry.master):
 		d.postponeLookup(message.LookupID)
 	default:
 		d.sendRetry(message.LookupID, peer.RetryInTransition) // the window of assignments or a link is full
@@ -73,11 +73,16 @@ func (d *Directory) deferLookup(id peer.LookupID) {
 
 func (d *Directory) forwardLookup(groupCell arena.Cell, lookup *peer.Lookup) {
 	entry := d.getEntry(groupCell)
-	previousFlags := entry.flags
+	previousFlags, isEarly := entry.flags, d.canForwardEarly(lookup, entry.master)
 	if entry.recordValueUse(lookup); d.addUser(entry, lookup.Requester) || entry.flags != previousFlags {
 		d.logUpdate(groupCell, lookup.Requester)
 	}
-	sendResult(d, lookup.LookupID, entry.master, network.Notice, network.Immediate, peer.Forward{Lookup: *lookup, Generation: entry.generation.Load()})
+	message := peer.Forward{Lookup: *lookup, Generation: entry.generation.Load()}
+	if isEarly {
+		d.forwardEarly(entry.master, message)
+	} else {
+		sendResult(d, lookup.LookupID, entry.master, network.Notice, network.Immediate, message)
+	}
 }
 
 // needsEntryForReplay reports whether a successor looks up a group that only its predecessor may have had.
@@ -167,6 +172,8 @@ func (d *Directory) handleCommit(sender view.MemberID, message peer.Commit) {
 	case !d.canDecideCommit(sender, d.getShard(message.Hash), entry) || !d.canChange(message.Hash):
 		result.IsPostponed = true
 	case entry == nil:
+	case sender != entry.master && !d.completeUsers(groupCell):
+		result.IsPostponed = true
 	default:
 		d.deleteClaim(groupCell)
 		result.NextGeneration = d.setMaster(groupCell, sender)

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
@@ -60,7 +61,7 @@ func (d *Directory) ContinueScan() {
 			d.scan.isRecovering, d.scan.endedAt = false, d.Now
 		}
 		d.receiver.retry()
-		d.advanceRounds()
+		d.UpdateRounds()
 	}
 }
 
@@ -74,6 +75,7 @@ func (d *Directory) visitEntry(groupCell arena.Cell) {
 	case !shard.isOpen, !shard.isComplete && shard.round.token == 0 && entry.generation.Load() == 0:
 		d.deleteEntry(groupCell)
 	default:
+		d.completeUsers(groupCell)
 		if d.dropUnreportedMaster(groupCell); !d.isServed(entry) {
 			d.queueIfOrphaned(groupCell)
 		}
@@ -83,7 +85,7 @@ func (d *Directory) visitEntry(groupCell arena.Cell) {
 // queueIfOrphaned takes a group whose users are all known. From then on the commit of a frozen copy fails.
 func (d *Directory) queueIfOrphaned(groupCell arena.Cell) {
 	entry := d.getEntry(groupCell)
-	if entry.state != entryOrphaned && !d.MayBeRunning(entry.master) && d.getShard(d.Groups.Get(groupCell).Hash).isComplete {
+	if entry.state != entryOrphaned && d.completeUsers(groupCell) && !d.MayBeRunning(entry.master) && d.getShard(d.Groups.Get(groupCell).Hash).isComplete {
 		// A later master may have served the group, and one that keeps value blocks no longer observes its claim.
 		if entry.state != entryMastered || entry.master == 0 || d.IsAlive(entry.master) || entry.flags&keepsValues != 0 {
 			d.deleteClaim(groupCell)
@@ -104,7 +106,10 @@ func (d *Directory) RunHousekeeping() {
 	d.repeatOverflowedRounds()
 	d.receiver.retry()
 	d.sender.retry()
-	d.advanceRounds()
+	d.UpdateRounds()
+	if d.isRetryDue() && slices.ContainsFunc(d.rounds, func(current *round) bool { return current.hasUsers && d.countIncompleteEntries(current) > 0 }) {
+		d.requireRecoveryScan() // a backup has lacked credit
+	}
 	if d.placedCount = 0; d.orphans.Len() == 0 {
 		d.maxOrphanCount = 0
 	}

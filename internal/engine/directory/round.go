@@ -13,7 +13,7 @@ import (
 // A round collects the reports for the shards that one view has assigned to the node. Its reporters are the members at
 // its start, since a later joiner has known no earlier directory. It outlasts later views, and ends when each reporter has
 // finished or has been removed. So a failure delays a round only if that member has not finished yet. It sends its requests
-// once no shard waits for a copy, and omits the workers if all have been inherited.
+// once no shard waits for a copy, and omits the workers if all have been inherited and no entry needs the users' reports.
 
 const (
 	// A request through a relay is repeated through another after relayTimeout, which doubles each time.
@@ -31,6 +31,8 @@ type reporter struct {
 	isFinished, hasOverflowed bool
 	// areGroupsKnown is set once each group that the member masters has an entry.
 	areGroupsKnown bool
+	// hasSentEarlyUsers is set by the first message that follows those.
+	hasSentEarlyUsers bool
 }
 
 type round struct {
@@ -42,8 +44,12 @@ type round struct {
 	isRepeated bool
 	// hasEnded is set once the attempt has all reports.
 	hasEnded bool
-	// omitsUsers is set if all shards are inherited.
+	// omitsUsers is set if all shards are inherited, and needsUsers was not set at the start of the attempt.
 	omitsUsers bool
+	// needsUsers is set once an inherited entry may lack users that its master will not report. hasUsers is then set while
+	// only the members in absentUsers, which are demoted or have exited, have not reported what they use.
+	needsUsers, hasUsers bool
+	absentUsers          []view.MemberID
 
 	reporters []reporter // by ID
 	// missingCount counts the reporters that have not finished, and missingServerCount the servers among them.
@@ -74,9 +80,10 @@ func (r *round) finishReporter(finished *reporter) {
 
 // resetReporters makes each reporter missing.
 func (r *round) resetReporters() {
-	r.missingCount, r.missingServerCount = len(r.reporters), 0
-	for index, listed := range r.reporters {
-		if r.reporters[index] = (reporter{id: listed.id, isWorker: listed.isWorker, areGroupsKnown: listed.areGroupsKnown}); !listed.isWorker {
+	r.missingCount, r.missingServerCount, r.hasUsers = len(r.reporters), 0, false
+	for index := range r.reporters {
+		listed := &r.reporters[index]
+		if listed.isRequested, listed.isRelayed, listed.isFinished, listed.hasOverflowed = false, false, false, false; !listed.isWorker {
 			r.missingServerCount++
 		}
 	}
@@ -127,6 +134,9 @@ func (d *Directory) newRound(shardEpoch uint32) *round {
 func (d *Directory) UpdateRounds() {
 	for _, current := range d.rounds {
 		current.shardIndexes = slices.DeleteFunc(current.shardIndexes, func(index int) bool { return d.shards[index].round != current })
+		if current.needsUsers && current.omitsUsers {
+			d.restartWithUsers(current)
+		}
 		d.dropExitedReporters(current)
 		d.updateShards(current)
 	}
@@ -169,7 +179,7 @@ func (d *Directory) hasDroppedOldEntries(current *round) bool {
 
 func (d *Directory) startAttempt(current *round) {
 	current.token, current.relayAttemptCount, current.relayDeadline = d.AllocateToken(), 0, d.Now+relayTimeout
-	current.omitsUsers = true
+	current.omitsUsers = !current.needsUsers
 	for _, index := range current.shardIndexes {
 		d.shards[index].isOpen, d.shards[index].hasOverflowed = true, false
 		current.omitsUsers = current.omitsUsers && d.shards[index].isInherited
@@ -235,7 +245,7 @@ func (d *Directory) EndReports(message peer.ReportEnd) {
 	if source == nil || source.isFinished {
 		return
 	}
-	source.areGroupsKnown = source.areGroupsKnown || !source.hasOverflowed
+	source.areGroupsKnown, source.hasSentEarlyUsers = source.areGroupsKnown || !source.hasOverflowed, true
 	if current.finishReporter(source); !source.isWorker && d.awaitsOnlyDemotedServers(current) {
 		d.requireRecoveryScan() // for the inherited groups that nobody has reported
 	}
@@ -261,7 +271,7 @@ func (d *Directory) updateShards(current *round) {
 		switch {
 		case !shard.isComplete:
 			incompleteCount++
-		case shard.isInherited && current.missingServerCount == 0, !shard.isInherited && len(current.predecessors) == 0:
+		case shard.isInherited && current.missingServerCount == 0 && shard.incompleteEntryCount == 0, !shard.isInherited && len(current.predecessors) == 0:
 			*shard, hasCompleted = shardState{entryCount: shard.entryCount, isOpen: true, isComplete: true}, true
 		}
 	}
@@ -275,4 +285,5 @@ func (d *Directory) updateShards(current *round) {
 		d.resumeAllLookups()
 	}
 	current.incompleteCount, current.hasEnded = incompleteCount, current.missingCount == 0
+	d.updateAbsentUsers(current)
 }

@@ -18,7 +18,8 @@ import (
 // groups that a master has reported: any other may have locks, and any member may be a user.
 
 type shardState struct {
-	entryCount int32
+	// incompleteEntryCount counts the entries with the flag mayLackUsers.
+	entryCount, incompleteEntryCount int32
 	// isOpen is set while the node owns the shard, and has no entry that is not of this term or inherited.
 	isOpen bool
 	// isComplete is set while the shard is open, and is inherited or has the reports of all members that may be running.
@@ -61,7 +62,7 @@ func (d *Directory) ApplyView(previous *view.View) {
 		switch {
 		case shard != previous.Shards[index]:
 			wasComplete := !d.shards[index].mayHide()
-			d.shards[index] = shardState{entryCount: d.shards[index].entryCount}
+			d.shards[index] = shardState{entryCount: d.shards[index].entryCount, incompleteEntryCount: d.shards[index].incompleteEntryCount}
 			d.sender.reset(index)
 			if d.receiver.startTerm(index, previous.GetBackup(index), wasComplete); shard.Owner == d.Self {
 				gainedIndexes = append(gainedIndexes, index)
@@ -83,7 +84,7 @@ func (d *Directory) ApplyView(previous *view.View) {
 
 func (d *Directory) endInheritance(shardIndex int, isComplete bool) {
 	shard := &d.shards[shardIndex]
-	shard.isOpen, shard.isComplete, shard.isInherited, d.hasEndedInheritance = isComplete, isComplete, isComplete, true
+	shard.isOpen, shard.isComplete, shard.isInherited, d.mustUpdateRounds = isComplete, isComplete, isComplete, true
 }
 
 func (d *Directory) endCheck(shardIndex int, isValid bool) {
@@ -125,6 +126,7 @@ func (d *Directory) handleReport(sender view.MemberID, message peer.Report) {
 	switch source := shard.round.findReporter(sender); {
 	case source == nil || source.isFinished:
 	case shard.isInherited:
+		source.hasSentEarlyUsers = true
 		d.confirmEntry(sender, &message)
 	case !shard.isComplete:
 		d.enterReport(shard, source, &message)
@@ -163,16 +165,20 @@ func (d *Directory) enterReport(shard *shardState, source *reporter, message *pe
 	d.resumeLookups(message.Hash)
 }
 
-// confirmEntry applies a master's report to an inherited entry. The source of a migration keeps a copy with value blocks
+// confirmEntry applies a report to an inherited entry. The source of a migration keeps a copy with value blocks
 // if the target has not learned of its commit, and that copy then replaces the target's.
 func (d *Directory) confirmEntry(sender view.MemberID, message *peer.Report) {
 	groupCell, entry := d.findEntryByKey(message.Hash, message.Key)
+	if entry != nil && message.IsUser {
+		d.addMissingUser(groupCell, sender)
+	}
 	if entry == nil || entry.flags&isUnconfirmed == 0 || entry.state != entryMastered || message.MasterGeneration == 0 {
 		return
 	}
 	switch generation := entry.generation.Load(); {
 	case generation == message.MasterGeneration && entry.master == sender:
 		entry.flags &^= isUnconfirmed
+		d.completeUsers(groupCell)
 	case generation > message.MasterGeneration && message.KeepsValues && entry.flags&keepsValues != 0:
 		entry.master, entry.flags = sender, entry.flags&^isUnconfirmed
 		entry.generation.Store(message.MasterGeneration)
@@ -193,6 +199,7 @@ func (d *Directory) dropUnreportedMaster(groupCell arena.Cell) {
 		}
 	}
 	if entry.flags &^= isUnconfirmed; d.IsAlive(entry.master) { // the claim of a dead master stays valid
+		d.completeUsers(groupCell)
 		entry.master = 0
 	}
 }

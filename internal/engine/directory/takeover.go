@@ -89,6 +89,9 @@ func (d *Directory) takeOver(groupCell arena.Cell) {
 	if d.results.hasResult(d.getBarrier(hash).member, entry.master, hash) {
 		return
 	}
+	if !d.completeUsers(groupCell) {
+		return
+	}
 	users := d.listUsers(groupCell)
 	for index := range users.Len() {
 		if user := users.Get(index); d.Network.IsDemoted(user) && !d.canOmit(groupCell, user) {

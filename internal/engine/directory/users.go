@@ -101,10 +101,8 @@ func (d *Directory) handleForget(sender view.MemberID, message peer.Forget) {
 	if !d.getShard(message.Hash).isOpen {
 		return
 	}
-	for cell := d.Groups.GetFirst(message.Hash); cell != 0; cell = d.Groups.GetNext(cell) {
-		entry := d.findEntryByCell(cell)
-		if entry == nil || entry.state != entryMastered || d.Groups.Get(cell).Hash != message.Hash ||
-			message.Generation != peer.AnyGeneration && message.Generation != entry.generation.Load() {
+	for cell, entry := range d.eachEntryWithHash(message.Hash) {
+		if entry.state != entryMastered || message.Generation != peer.AnyGeneration && message.Generation != entry.generation.Load() {
 			continue
 		}
 		d.removeUser(entry, sender)

@@ -30,7 +30,7 @@ func (m *Master) handleCreate(directory view.MemberID, message peer.Create) {
 		return
 	}
 	cell := m.createCopy(reference, message.Key, Active)
-	m.handleForward(directory, peer.Forward(message))
+	m.handleForward(directory, peer.Forward{Lookup: message.Lookup, Generation: message.Generation})
 	if m.GetCopy(cell).CellCount == 0 {
 		m.unused.Push(unusedCopy{cell, placement.ToShortTick(m.Now)})
 	}
@@ -43,7 +43,7 @@ func (m *Master) handleForward(directory view.MemberID, message peer.Forward) {
 	}
 	reference := peer.Reference{Hash: message.Hash, Generation: message.Generation}
 	cell, groupCopy := m.FindActiveCopy(reference)
-	if groupCopy == nil || m.lacksUser(cell, message.Requester) || !m.Network.HasCredit(message.Requester, network.Reply) ||
+	if groupCopy == nil || !m.EarlyUsers.accept(&message) || m.lacksUser(cell, message.Requester) || !m.Network.HasCredit(message.Requester, network.Reply) ||
 		len(m.Network.Replaced) > 0 && !m.coverReplays(cell, message.Requester) {
 		m.bounceLookup(directory, message.LookupID)
 		return

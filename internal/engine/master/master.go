@@ -64,7 +64,8 @@ type Master struct {
 	// HasNewValues is set when a group may have got its first value block. The handover clears it.
 	HasNewValues bool
 
-	Delegator Delegator
+	Delegator  Delegator
+	EarlyUsers EarlyUsers
 
 	idle   node.IdleCache
 	unused container.Queue[unusedCopy]
@@ -101,6 +102,7 @@ type Master struct {
 func New(host *node.Node) (*Master, error) {
 	m := &Master{
 		Node:         host,
+		EarlyUsers:   EarlyUsers{node: host},
 		idle:         host.NewIdleCache(),
 		largeGroups:  standby.NewGroups(host),
 		reservations: standby.NewReservations(host),

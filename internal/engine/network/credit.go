@@ -37,7 +37,7 @@ var classes = func() (classes [peer.TypeCount]Class) {
 		},
 		Bulk: {
 			peer.TypeEntries, peer.TypeSealCopy, peer.TypeCollect, peer.TypeKeyRequest, peer.TypeCollectEnd,
-			peer.TypeReport, peer.TypeForget, peer.TypeDescribe, peer.TypeProbeWaiter, peer.TypeProbeHolder,
+			peer.TypeReport, peer.TypeEarlyUser, peer.TypeForget, peer.TypeDescribe, peer.TypeProbeWaiter, peer.TypeProbeHolder,
 			peer.TypeCopyRequest, peer.TypeCopyCheck, peer.TypeEntryCopy, peer.TypeEntryRemoval,
 		},
 	} {

@@ -45,7 +45,7 @@ func SendAs[M peer.Message[M]](n *Network, id view.MemberID, class Class, timing
 }
 
 var timings = [peer.TypeCount]Timing{
-	peer.TypeForget: Lazy, peer.TypeDelegationRequest: Lazy, peer.TypeReport: Lazy,
+	peer.TypeForget: Lazy, peer.TypeDelegationRequest: Lazy, peer.TypeReport: Lazy, peer.TypeEarlyUser: Lazy,
 	peer.TypeEntryUpdate: Lazy, peer.TypeEntryRemoval: Lazy, peer.TypeEntryCopy: Batched,
 	peer.TypeCollect: Batched, peer.TypeKeyRequest: Batched,
 	peer.TypeCollectEnd: Batched, peer.TypeRebuilt: Batched, peer.TypeRemove: Batched,

@@ -11,12 +11,15 @@ import (
 // This file is an explicit-state model of shard backups and rounds: one group with one exclusive lock, its shard, and four
 // servers. A node applies views late and may skip them, and a demoted node keeps running. A directory's result is held, is in
 // transit or is lost. In all other steps two nodes interact atomically, and only while they have the same view, so a message that
-// is lost or late is a step that does not happen. Package sim checks the engine itself, with all messages in transit.
+// is lost or late is a step that does not happen. Each node is its own rack. Package sim checks the engine itself, with all messages in transit.
 
 const (
 	modelNodeCount         = 4
 	defaultGenerationCount = 2
 	noNode                 = -1
+	allNodes               = 1<<modelNodeCount - 1
+	// modelWindowLength is the most early forwards of a shard that its backup may lack.
+	modelWindowLength = 2
 )
 
 var (
@@ -46,10 +49,24 @@ const (
 	ruleLateArbiterConfirmsNone rule = "an arbiter in a later term confirms nothing"
 	ruleMasterRejectsOldTerm    rule = "a master rejects the results of an earlier term"
 	ruleUnreportedCopyIsRebuilt rule = "an inherited group that its master does not report is rebuilt"
+
+	ruleEarlyUserIsReported       rule = "a master reports the users of early forwards"
+	ruleEarlyUsersAreKept         rule = "a master keeps as many early users as the backup may lack"
+	ruleOldEarlyForwardIsRejected rule = "a master rejects an early forward of an earlier term"
+	ruleOwnRackIsHeld             rule = "a forward to a master in the owner's rack waits for the backup"
+	ruleRebuildNeedsEarlyUsers    rule = "a rebuild waits until the entry lacks no user"
+	ruleCommitNeedsEarlyUsers     rule = "a migration waits until the entry lacks no user"
+	ruleAbsentMemberIsUser        rule = "without the master's report, each member that has not reported is a user"
+	ruleOwnersLookupIsHeld        rule = "the owner's own lookup waits for the backup"
+	ruleMastersLookupIsHeld       rule = "the master's own lookup waits for the backup"
+	ruleOwnerListsItself          rule = "an owner lists itself in the copy of an entry that may lack users"
+	ruleMissingReportIsCopied     rule = "a copy says that the master's report is missing"
+	ruleEarlyForwardAwaitsRound   rule = "no forward is early before the end of the round"
+	ruleReportedUserClosesWindow  rule = "no forward is early until the backup has the reported users"
 )
 
 type modelView struct {
-	owner, shardEpoch int8
+	owner, previousOwner, shardEpoch int8
 	// The owner and the backup have been a pair since pairEpoch. The last pair of the previous term has previousEpoch.
 	backup, pairEpoch, previousEpoch int8
 	arbiter, previousArbiter         int8
@@ -68,7 +85,9 @@ const (
 type modelEntry struct {
 	exists, isUnconfirmed bool
 	// isNarrow says that the master's own clients hold nothing.
-	isNarrow           bool
+	isNarrow bool
+	// mayLackUsers says that the master may know users that the entry lacks.
+	mayLackUsers       bool
 	master, generation int8
 	users              nodeSet
 }
@@ -89,14 +108,17 @@ const (
 
 type modelDirectory struct {
 	modelEntry
-	phase   shardPhase
-	missing nodeSet
+	phase shardPhase
+	// reportedUsers has the nodes that have said whether they use an inherited group.
+	missing, reportedUsers nodeSet
 	// hasTwoMasters is set if a node has reported an active copy beside a later one.
 	hasTwoMasters bool
 	// hasCompleteBackup is set on the owner once it has ended the backup's refill.
 	hasCompleteBackup bool
 	// isRenewed is set on the owner once it has bypassed the backup, and on the backup once that has caught up.
 	isRenewed bool
+	// earlyForwardCount counts the early forwards since the backup last had all changes.
+	earlyForwardCount int8
 }
 
 func (d *modelDirectory) isOpen() bool { return d.phase == shardReported || d.phase == shardInherited }
@@ -123,6 +145,8 @@ type modelResult struct {
 	shardEpoch, receiver, generation int8
 	// users has the requester of a lookup, or the nodes that a rebuild asks.
 	users nodeSet
+	// earlyCount is zero unless the result is an early forward.
+	earlyCount int8
 }
 
 type modelNode struct {
@@ -134,6 +158,8 @@ type modelNode struct {
 	state                copyState
 	generation, holder   int8
 	isDoubtful, isNarrow bool
+	// earlyUsers has the requesters of the last early forwards, the latest first.
+	earlyUsers [modelWindowLength]nodeSet
 
 	directory modelDirectory
 	// bypassedPair is one more than the pairEpoch of the last bypass that the node has recorded as an arbiter.
@@ -151,6 +177,10 @@ type modelState struct {
 type model struct {
 	views       []modelView
 	omittedRule rule
+	// clients has the nodes that look the group up.
+	clients nodeSet
+	// hasEarlyForwards triples the states. isReduced omits claims, migrations, evictions, bypasses and lost copies.
+	hasEarlyForwards, isReduced bool
 	// earlyCount counts the results of shards that lack reports.
 	earlyCount int
 }
@@ -200,6 +230,7 @@ func (m *model) applyView(s *modelState, index, epoch int8) {
 	case d.phase == shardBackedUp:
 		*d = modelDirectory{modelEntry: noEntry}
 	default:
+		d.earlyForwardCount = 0
 		d.hasCompleteBackup, d.isRenewed, result.isHeld = false, d.isRenewed && d.phase == shardUnchecked, false
 	}
 	if d.missing &^= next.removed; next.removed.contains(n.holder) {
@@ -212,7 +243,7 @@ func (d *modelDirectory) startTerm(isOwner, isSource bool) {
 	kept := d.modelEntry
 	*d = modelDirectory{modelEntry: noEntry}
 	if isOwner {
-		d.phase, d.missing = shardAwaited, 1<<modelNodeCount-1
+		d.phase, d.missing = shardAwaited, allNodes
 	}
 	switch {
 	case isSource && isOwner:
@@ -236,22 +267,83 @@ func (m *model) report(s *modelState, index int8, d *modelDirectory) {
 	isMaster := n.state == copyActive || n.state == copyFrozen
 	if d.phase == shardInherited {
 		d.isUnconfirmed = d.isUnconfirmed && (!isMaster || n.generation != d.generation)
+		m.reportEarlyUsers(n, index, d)
 		return
 	}
-	if !n.holdsLock {
-		n.followedGeneration = 0
-		for sender, result := range s.results { // it ignores the answers to its earlier lookups
-			if result.kind != resultAssign && result.shardEpoch != m.getView(s, index).shardEpoch {
-				s.results[sender].users &^= 1 << index
-			}
-		}
-	} else {
-		d.exists, d.users = true, d.users|1<<index
-	}
+	m.reportUse(s, index, d)
 	d.hasTwoMasters = d.hasTwoMasters || isMaster && n.state == copyActive && d.master != noNode && d.master != index && n.generation < d.generation
 	if isMaster && n.generation > d.generation {
 		d.exists, d.master, d.generation = true, index, n.generation
 	}
+}
+
+func (m *model) reportEarlyUsers(n *modelNode, index int8, d *modelDirectory) {
+	if !d.mayLackUsers || d.master != index {
+		return
+	}
+	d.mayLackUsers, d.reportedUsers = false, 0
+	for _, user := range n.earlyUsers {
+		if user&^d.users == 0 || !m.obeys(ruleEarlyUserIsReported) {
+			continue
+		}
+		if d.users |= user; m.obeys(ruleReportedUserClosesWindow) {
+			d.closeWindow()
+		}
+	}
+}
+
+// reportUse lists a node that holds the lock. Any other ignores the answers to its earlier lookups.
+func (m *model) reportUse(s *modelState, index int8, d *modelDirectory) {
+	if s.nodes[index].holdsLock {
+		d.exists, d.users = true, d.users|1<<index
+		return
+	}
+	s.nodes[index].followedGeneration = 0
+	for sender, result := range s.results {
+		if result.kind != resultAssign && result.shardEpoch != m.getView(s, index).shardEpoch {
+			s.results[sender].users &^= 1 << index
+		}
+	}
+}
+
+// completeUsers ends the wait for the report of a master that has failed.
+func (m *model) completeUsers(s *modelState, owner int8) bool {
+	d, current := &s.nodes[owner].directory, m.getView(s, owner)
+	absent := allNodes &^ d.reportedUsers &^ current.removed &^ (1<<current.previousOwner | 1<<d.master)
+	if m.obeys(ruleAbsentMemberIsUser) {
+		d.users |= absent
+	}
+	d.mayLackUsers, d.reportedUsers = false, 0
+	d.closeWindow()
+	return absent&^current.demoted == 0
+}
+
+func (d *modelDirectory) closeWindow() {
+	if d.hasCompleteBackup {
+		d.earlyForwardCount = modelWindowLength
+	}
+}
+
+// exportEntry returns what a copy gets of the entry of a node.
+func (m *model) exportEntry(index int8, d *modelDirectory) modelEntry {
+	exported := d.modelEntry
+	if d.mayLackUsers && m.clients.contains(index) && m.obeys(ruleOwnerListsItself) {
+		exported.users |= 1 << index
+	}
+	return exported
+}
+
+// countEarlyForward returns zero if the owner's next forward must wait for the backup.
+func (m *model) countEarlyForward(owner int8, d *modelDirectory, requester nodeSet) int8 {
+	if requester.contains(owner) && m.obeys(ruleOwnersLookupIsHeld) || requester.contains(d.master) && m.obeys(ruleMastersLookupIsHeld) {
+		return 0
+	}
+	if !m.hasEarlyForwards || !d.hasCompleteBackup || d.earlyForwardCount == modelWindowLength ||
+		d.master == owner && m.obeys(ruleOwnRackIsHeld) || (d.missing != 0 || d.mayLackUsers) && m.obeys(ruleEarlyForwardAwaitsRound) {
+		return 0
+	}
+	d.earlyForwardCount++
+	return d.earlyForwardCount
 }
 
 func (m *model) endReports(s *modelState, index int8, d *modelDirectory) {
@@ -268,24 +360,26 @@ func (m *model) replicate(s *modelState, owner int8) bool {
 		return false
 	}
 	if backup := &s.nodes[current.backup]; m.canInteract(s, owner, current.backup) {
-		backup.directory = modelDirectory{modelEntry: d.modelEntry, phase: shardBackedUp, isRenewed: d.isRenewed}
+		backup.directory = modelDirectory{modelEntry: m.exportEntry(owner, d), phase: shardBackedUp, isRenewed: d.isRenewed}
 		backup.directory.isUnconfirmed, d.hasCompleteBackup = false, true
+		backup.directory.mayLackUsers = m.hasEarlyForwards && d.exists &&
+			(d.master != owner && d.master != noNode || d.mayLackUsers && m.obeys(ruleMissingReportIsCopied))
 	} else if backup.epoch < s.nodes[owner].epoch || m.obeys(ruleLateBackupConfirmsNone) {
 		return false
 	}
-	s.results[owner].isHeld = false
+	s.results[owner].isHeld, d.earlyForwardCount = false, 0
 	return true
 }
 
 // bypass has the arbiter record that the owner goes on without its backup, once in a pair.
 func (m *model) bypass(s *modelState, owner int8) bool {
 	d, current := &s.nodes[owner].directory, m.getView(s, owner)
-	if !d.hasCompleteBackup || d.isRenewed || !m.isAlive(s, current.arbiter) {
+	if m.isReduced || !d.hasCompleteBackup || d.isRenewed || !m.isAlive(s, current.arbiter) {
 		return false
 	}
 	arbiter := &s.nodes[current.arbiter]
 	arbiter.bypassedPair = max(arbiter.bypassedPair, current.pairEpoch+1)
-	d.hasCompleteBackup, d.isRenewed, s.results[owner].isHeld = false, true, false
+	d.hasCompleteBackup, d.isRenewed, s.results[owner].isHeld, d.earlyForwardCount = false, true, false, 0
 	return m.canInteract(s, owner, current.arbiter) || arbiter.epoch > s.nodes[owner].epoch && !m.obeys(ruleLateArbiterConfirmsNone)
 }
 
@@ -305,16 +399,19 @@ func (m *model) checkCopy(s *modelState, index int8) bool {
 // sendResult replaces the directory's last result, which is then lost, only if that is of an earlier term.
 func (m *model) sendResult(s *modelState, owner int8, kind resultKind, users nodeSet) bool {
 	d, shardEpoch, previous := &s.nodes[owner].directory, m.getView(s, owner).shardEpoch, s.results[owner]
-	isHeld := d.hasCompleteBackup
+	isHeld, earlyCount := d.hasCompleteBackup, int8(0)
 	switch kind {
-	case resultCreate, resultForward:
+	case resultForward:
+		earlyCount = m.countEarlyForward(owner, d, users)
+		isHeld = isHeld && earlyCount == 0 && m.obeys(ruleLookupIsHeld)
+	case resultCreate:
 		isHeld = isHeld && m.obeys(ruleLookupIsHeld)
 	case resultClaimed:
 		isHeld = isHeld && m.obeys(ruleClaimIsHeld)
 	default:
 	}
 	m.earlyCount += int(min(d.missing, 1))
-	s.results[owner] = modelResult{kind, isHeld, shardEpoch, d.master, d.generation, users}
+	s.results[owner] = modelResult{kind, isHeld, shardEpoch, d.master, d.generation, users, earlyCount}
 	return (previous.kind == resultNone || previous.shardEpoch != shardEpoch) && int(s.lastGeneration) <= *maxGenerationCount
 }
 
@@ -337,6 +434,14 @@ func (m *model) deliverResult(s *modelState, sender int8) bool {
 	case result.kind == resultClaimed:
 		n.isNarrow = n.isNarrow && n.generation != result.generation
 		return true
+	case result.earlyCount > 0 && shardEpoch != result.shardEpoch && m.obeys(ruleOldEarlyForwardIsRejected):
+		return true
+	case result.earlyCount > 0:
+		kept := [modelWindowLength]nodeSet{result.users}
+		if m.obeys(ruleEarlyUsersAreKept) {
+			copy(kept[1:result.earlyCount], n.earlyUsers[:])
+		}
+		n.earlyUsers = kept
 	case result.kind == resultForward:
 	case !isCurrent || n.generation > result.generation:
 		return true
@@ -379,6 +484,9 @@ func (m *model) rebuild(s *modelState, owner int8) bool {
 	d, current := &s.nodes[owner].directory, m.getView(s, owner)
 	isOrphaned := d.master == noNode || (current.removed | current.demoted).contains(d.master)
 	if !d.exists || !isOrphaned || !d.isComplete() && m.obeys(ruleRebuildNeedsAllReports) {
+		return false
+	}
+	if d.mayLackUsers && m.obeys(ruleRebuildNeedsEarlyUsers) {
 		return false
 	}
 	users := d.users
@@ -437,6 +545,9 @@ func (m *model) commit(s *modelState, owner, target int8) bool {
 		d.phase == shardReported && d.missing.contains(d.master) && m.obeys(ruleCommitNeedsSourceReport) {
 		return false
 	}
+	if d.mayLackUsers && m.obeys(ruleCommitNeedsEarlyUsers) {
+		return false
+	}
 	s.setMaster(d, target)
 	return m.sendResult(s, owner, resultCommit, 0)
 }
@@ -488,7 +599,7 @@ func (m *model) tryNodeSteps(s *modelState, index int8, try stepFunction) {
 		}
 	}
 	// Only the initial master migrates the group, and only to the next node.
-	if target := (index + 1) % modelNodeCount; n.state == copyActive && n.generation == 1 && m.canInteract(s, index, target) {
+	if target := (index + 1) % modelNodeCount; !m.isReduced && n.state == copyActive && n.generation == 1 && m.canInteract(s, index, target) {
 		try("transfer to", index, target, func(next *modelState) bool {
 			received := &next.nodes[target]
 			next.nodes[index].state, received.state, received.generation, received.holder = copyFrozen, copyIncoming, n.generation, n.holder
@@ -502,9 +613,15 @@ func (m *model) tryNodeSteps(s *modelState, index int8, try stepFunction) {
 	case s.nodes[owner].directory.isOpen():
 		m.tryDirectorySteps(s, index, owner, try)
 	case index == owner:
-		try("give up the copy", index, noNode, func(next *modelState) bool { next.nodes[owner].directory.phase = shardReported; return true })
+		try("give up the copy", index, noNode, func(next *modelState) bool {
+			next.nodes[owner].directory.phase = shardReported
+			return !m.isReduced
+		})
 	case n.directory.phase == shardRetired && s.nodes[owner].directory.phase == shardAwaited:
-		try("pass the copy to", index, owner, func(next *modelState) bool { next.nodes[owner].directory.inherit(n.directory.modelEntry); return true })
+		try("pass the copy to", index, owner, func(next *modelState) bool {
+			next.nodes[owner].directory.inherit(m.exportEntry(index, &n.directory))
+			return true
+		})
 	}
 }
 
@@ -514,14 +631,22 @@ func (m *model) tryDirectorySteps(s *modelState, index, owner int8, try stepFunc
 		try("report to", index, owner, func(next *modelState) bool { m.report(next, index, &next.nodes[owner].directory); return true })
 		try("end reports to", index, owner, func(next *modelState) bool { m.endReports(next, index, &next.nodes[owner].directory); return true })
 	}
-	// Nodes 1 and 3 have clients.
+	if current := m.getView(s, owner); d.mayLackUsers && (current.demoted | current.removed).contains(d.master) {
+		try("report use to", index, owner, func(next *modelState) bool {
+			reported := &next.nodes[owner].directory
+			m.reportUse(next, index, reported)
+			reported.reportedUsers |= 1 << index
+			return true
+		})
+		try("complete the users", index, noNode, func(next *modelState) bool { return index == owner && m.completeUsers(next, owner) })
+	}
 	for firstMaster := range int8(modelNodeCount) {
-		if index%2 == 1 && !n.holdsLock && (firstMaster == index || firstMaster == owner) {
+		if m.clients.contains(index) && !n.holdsLock && (firstMaster == index || firstMaster == owner) {
 			try("look up with first master", index, firstMaster, func(next *modelState) bool { return m.lookUp(next, index, owner, firstMaster) })
 		}
 	}
 	try("commit at", index, owner, func(next *modelState) bool { return m.commit(next, owner, index) })
-	if isMaster := n.state == copyActive && n.generation == d.generation && d.master == index; isMaster && index == 1 {
+	if isMaster := !m.isReduced && n.state == copyActive && n.generation == d.generation && d.master == index; isMaster && index == 1 {
 		try("change the claim at", index, owner, func(next *modelState) bool { return m.toggleClaim(next, index, owner) })
 	} else if isMaster && n.holder == noNode {
 		try("evict at", index, owner, func(next *modelState) bool {
@@ -535,6 +660,27 @@ func (m *model) tryDirectorySteps(s *modelState, index, owner int8, try stepFunc
 		try("bypass the backup", index, noNode, func(next *modelState) bool { return m.bypass(next, owner) })
 		try("rebuild", index, noNode, func(next *modelState) bool { return m.rebuild(next, owner) })
 	}
+}
+
+// hasUnrecordedHolder reports whether the next owner would miss a holder, even with the master's report. It saves a search a view.
+func (m *model) hasUnrecordedHolder(s *modelState) bool {
+	lastView := m.views[s.committedEpoch]
+	if !s.nodes[lastView.owner].directory.hasCompleteBackup {
+		return false
+	}
+	copied := s.nodes[lastView.backup].directory
+	if !copied.mayLackUsers || !m.isAlive(s, copied.master) {
+		return false
+	}
+	for _, user := range s.nodes[copied.master].earlyUsers {
+		copied.users |= user
+	}
+	for index, n := range s.nodes {
+		if n.holdsLock && !copied.users.contains(int8(index)) {
+			return true
+		}
+	}
+	return false
 }
 
 // findViolation returns the invariant that s breaks, or "".
@@ -554,6 +700,14 @@ func (m *model) findViolation(s *modelState) string {
 	}
 	if d.hasTwoMasters {
 		return "two masters"
+	}
+	for index, n := range s.nodes {
+		if n.holdsLock && d.isComplete() && !d.mayLackUsers && !d.users.contains(int8(index)) {
+			return "the entry lacks a holder"
+		}
+	}
+	if m.hasUnrecordedHolder(s) {
+		return "neither the backup nor the master knows a holder"
 	}
 	listed := s.nodes[d.master]
 	// A frozen copy that its directory lists can be activated, so no later one may have been active.
@@ -616,6 +770,7 @@ func parseViews(changes string) []modelView {
 			next.removed |= nodes
 		}
 		if movesShard {
+			next.previousOwner = next.owner
 			next.owner, next.shardEpoch, next.previousEpoch = int8(ownerText[0]-'0'), epoch, next.pairEpoch
 			next.backup, next.arbiter, next.previousArbiter, next.pairEpoch = noNode, noNode, next.arbiter, epoch
 		}
@@ -631,15 +786,35 @@ func parseViews(changes string) []modelView {
 }
 
 // modelScenarios have up to two failures.
-var modelScenarios = []string{"r01>2/3", "r2/31 r0>3", "r1 d0>3", "r03>2/1", "r1 d0>2"}
+var modelScenarios = []string{
+	"early: r01>2/3", "r2/31 r0>3", "r1 d0>3", "early: r03>2/1", "r1 d0>2",
+	"early master1: r0>2/3", "early reduced master1 client0: d01>2", "early reduced master1: r0>3/2 d13>2",
+}
 
 // largeModelScenarios have millions of states each.
-var largeModelScenarios = []string{"d01>2/3", "d02>3", "n>3/1", "r0>2/31 r2>3", "d01>2/3 r01", "d2/31 r0>2", "r1 d0>2 d2>3", "r1 d0>2 p0>0"}
+var largeModelScenarios = []string{
+	"d01>2/3", "d02>3", "n>3/1", "r0>2/31 r2>3", "d01>2/3 r01", "d2/31 r0>2", "r1 d0>2 d2>3", "r1 d0>2 p0>0",
+	"early: r2/31 r0>3", "early: r1 d0>3", "early: r1 d0>2", "early master1: d01>2/3", "early master1: d01>2 d3",
+	"early master1: r0>3/2 d13>2", "early master1: r0>1/2 r1>2", "early reduced master1 client0: n>2/3 r2>3",
+}
 
-// searchScenario starts without the group, and with each master of it. The backup is complete, or awaits its refill.
-func searchScenario(changes string, omittedRule rule) (checked *model, stateCount int, counterexample error) {
-	checked = &model{views: parseViews(changes), omittedRule: omittedRule}
-	for master := int8(noNode); master < modelNodeCount; master++ {
+// searchScenario starts without the group, and with each master of it. The backup is complete, or awaits its refill. Nodes 1 and 3
+// have clients. Options may precede the changes and a colon: "early" and "reduced" set the model's flags, "master1" leaves one
+// first master, and "client0" gives node 0 a client too.
+func searchScenario(scenario string, omittedRule rule) (checked *model, stateCount int, counterexample error) {
+	changes := scenario[strings.Index(scenario, ":")+1:]
+	checked = &model{
+		views: parseViews(changes), omittedRule: omittedRule, clients: 1<<1 | 1<<3,
+		hasEarlyForwards: strings.Contains(scenario, "early"), isReduced: strings.Contains(scenario, "reduced"),
+	}
+	if strings.Contains(scenario, "client0") {
+		checked.clients |= 1 << 0
+	}
+	firstMasters := []int8{noNode, 0, 1, 2, 3}
+	if strings.Contains(scenario, "master1") {
+		firstMasters = []int8{1}
+	}
+	for _, master := range firstMasters {
 		var initial modelState
 		for index := range initial.nodes {
 			initial.nodes[index].holder, initial.nodes[index].directory.master = noNode, noNode
@@ -693,6 +868,20 @@ func TestModelOfShardMovesNeedsEachRule(t *testing.T) {
 		ruleArbiterIsAsked:          "r0>2",
 		ruleLateArbiterConfirmsNone: "d01>2/3",
 		ruleUnreportedCopyIsRebuilt: "r01>2/3",
+
+		ruleEarlyUserIsReported:       "early reduced master1: r0>2",
+		ruleEarlyUsersAreKept:         "early reduced: r0>2",
+		ruleOldEarlyForwardIsRejected: "early reduced master1: r0>2",
+		ruleOwnRackIsHeld:             "early reduced: r0>2",
+		ruleRebuildNeedsEarlyUsers:    "early reduced master1: r01>2",
+		ruleCommitNeedsEarlyUsers:     "early master1: r0>2",
+		ruleAbsentMemberIsUser:        "early reduced master1: d01>2 d3",
+		ruleOwnersLookupIsHeld:        "early reduced master1 client0: d01>2",
+		ruleMastersLookupIsHeld:       "early reduced master1: d01>2",
+		ruleOwnerListsItself:          "early reduced master1: r0>3/2 d13>2",
+		ruleMissingReportIsCopied:     "early reduced master1: r0>1/2 r1>2",
+		ruleEarlyForwardAwaitsRound:   "early reduced master1 client0: n>2/3",
+		ruleReportedUserClosesWindow:  "early reduced master1 client0: n>2/3",
 	} {
 		t.Run(string(omittedRule), func(t *testing.T) {
 			t.Parallel()

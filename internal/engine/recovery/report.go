@@ -24,6 +24,8 @@ type request struct {
 	// shard is the assignment of the requested shards, and shardIndexes lists them.
 	shard        view.Shard
 	shardIndexes []int
+	// earlyShardIndexes lists those whose early users have yet to be sent, which precedes the pass.
+	earlyShardIndexes []int
 	// replyTo is the relay that has brought the request, or the directory once anything has been sent to that.
 	replyTo view.MemberID
 	// doubts is not nil until the pass starts. It holds the former directories whose answers the pass waits for, with their epochs.
@@ -84,7 +86,9 @@ func (r *reporter) addRequest(sender view.MemberID, message peer.ReportRequest) 
 		r.byShard = make([]*request, len(r.View.Shards))
 	}
 	for _, index := range added.shardIndexes {
-		r.byShard[index] = added
+		if r.byShard[index] = added; r.master.EarlyUsers.HasUsers(index) {
+			added.earlyShardIndexes = append(added.earlyShardIndexes, index)
+		}
 	}
 	r.requests, added.doubts = append(r.requests, added), make(map[view.MemberID]uint32)
 	for _, index := range added.shardIndexes {
@@ -103,7 +107,21 @@ func (r *reporter) canStart(checked *request) bool {
 			return false
 		}
 	}
-	return checked.doubts != nil
+	return checked.doubts != nil && (len(checked.earlyShardIndexes) == 0 || r.Network.HasCredit(checked.Directory, network.Bulk))
+}
+
+// sendEarlyUsers reports false if the directory's credit has ended first.
+func (r *reporter) sendEarlyUsers(current *request) bool {
+	for ; len(current.earlyShardIndexes) > 0; current.earlyShardIndexes = current.earlyShardIndexes[1:] {
+		if !r.Network.HasCredit(current.Directory, network.Bulk) {
+			return false
+		}
+		if index := current.earlyShardIndexes[0]; r.View.Shards[index] == current.shard {
+			current.replyTo = current.Directory
+			r.master.EarlyUsers.Report(index)
+		}
+	}
+	return true
 }
 
 func (r *reporter) startRequest(started *request) {
@@ -186,7 +204,7 @@ func (r *reporter) canReport(cell arena.Cell) bool {
 // continueReports works while the work budget lasts.
 func (r *reporter) continueReports() {
 	for _, current := range r.requests {
-		if r.canStart(current) {
+		if r.canStart(current) && r.sendEarlyUsers(current) {
 			r.startRequest(current)
 		}
 	}

@@ -87,12 +87,14 @@ type EntryState struct {
 	Claim                 Intents
 	// HasUnlistedUsers makes every member count as a user.
 	HasUnlistedUsers bool
+	// MayLackUsers says that Master may have to name further users in an EarlyUser.
+	MayLackUsers bool
 }
 
 func (s *EntryState) code(c *Coder) {
 	code64(c, &s.Generation)
 	code16(c, &s.Master)
-	if codeFlags(c, &s.KeepsValues, &s.HasClaim, &s.HasUnlistedUsers); s.HasClaim {
+	if codeFlags(c, &s.KeepsValues, &s.HasClaim, &s.HasUnlistedUsers, &s.MayLackUsers); s.HasClaim {
 		s.Claim.code(c)
 	}
 }

@@ -35,7 +35,7 @@ var messageCases = []interface {
 	messageCase[Describe]{}, messageCase[Description]{}, messageCase[ProbeWaiter]{}, messageCase[ProbeHolder]{},
 	messageCase[Inquiry]{}, messageCase[Superseded]{}, messageCase[Claim]{}, messageCase[Claimed]{},
 	messageCase[CopyRequest]{}, messageCase[CopyEnd]{}, messageCase[EntryCopy]{}, messageCase[EntryUpdate]{}, messageCase[EntryRemoval]{},
-	messageCase[Bypass]{}, messageCase[CopyCheck]{},
+	messageCase[Bypass]{}, messageCase[CopyCheck]{}, messageCase[EarlyUser]{},
 	messageCase[Replay]{}, messageCase[Adopted]{}, messageCase[Load]{}, messageCase[RebalanceRequest]{}, messageCase[Flush]{},
 	messageCase[LoanRequest]{}, messageCase[Loan]{},
 }
@@ -151,7 +151,7 @@ func FuzzMessages(f *testing.F) {
 		}
 	}
 	key, _ := resource.AppendGroupKey(nil, nil, []byte("name"), resource.DefaultGroupDigits)
-	f.Add(Encode(new(Coder), Forward{Lookup{Key: key}, 5}))
+	f.Add(Encode(new(Coder), Forward{Lookup{Key: key}, 5, 1}))
 	var encoded []byte
 	router := newRoundTripRouter(&encoded)
 	f.Fuzz(func(t *testing.T, data []byte) {

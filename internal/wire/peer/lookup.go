@@ -53,6 +53,9 @@ func codeLookup(c *Coder, m *Lookup) {
 type Forward struct {
 	Lookup
 	Generation uint64
+	// EarlyCount is zero if the shard's backup lists the requester. Otherwise it is the number of the shard's last early
+	// forwards, with this one, whose requesters the backup may lack.
+	EarlyCount uint8
 }
 
 // Code implements Message.
@@ -60,6 +63,7 @@ func (m Forward) Code(c *Coder) Forward {
 	c.begin(TypeForward)
 	codeLookup(c, &m.Lookup)
 	code64(c, &m.Generation)
+	code8(c, &m.EarlyCount)
 	return m
 }
 

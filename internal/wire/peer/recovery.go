@@ -196,6 +196,21 @@ func (m ReportEnd) Code(c *Coder) ReportEnd {
 	return m
 }
 
+// EarlyUser names the requester of a Forward with an EarlyCount. Each precedes all Reports and the ReportEnd of its request.
+type EarlyUser struct {
+	Hash, ShardEpoch uint32
+	User             view.MemberID
+}
+
+// Code implements Message.
+func (m EarlyUser) Code(c *Coder) EarlyUser {
+	c.begin(TypeEarlyUser)
+	code32(c, &m.Hash)
+	code32(c, &m.ShardEpoch)
+	code16(c, &m.User)
+	return m
+}
+
 // Report tells a shard's new directory what the sender has of one group.
 type Report struct {
 	Hash, ShardEpoch uint32

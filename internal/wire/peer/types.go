@@ -96,6 +96,7 @@ const (
 
 	TypeSavedSeal
 	TypeValueBackup
+	TypeEarlyUser
 
 	TypeCount
 )
