@@ -1,6 +1,7 @@
 import asyncio
 import random
 import unittest
+from unittest import mock
 
 import loftlock
 from loftlock import AsyncFileLock, AsyncLock, FileLock, Lock, Mode, Timeout
@@ -43,6 +44,11 @@ class AsyncioTest(ClusterTestCase, unittest.IsolatedAsyncioTestCase):
             await cancel_release(owner.unlock_async(range(10, 20)), step_count)
             self.assertEqual(len(owner.ranges), 2)
         await owner.unlock_async()
+
+    async def test_canceled_release_takes_place_if_it_is_confirmed_during_spin(self):
+        self.first._connection._spin_backoff = 0
+        with mock.patch("loftlock._connection._SPIN_TIME", TIMEOUT):
+            await self.test_canceled_release_takes_place()
 
     async def test_task_owns_and_reenters_lock(self):
         lock = AsyncLock(self.name, client=self.first)
