@@ -75,3 +75,5 @@ lease, interrupt and descriptor checks, 81 to 89 µs. The rest was spread over s
 `_shortpath.py` skips the generators and builds the `Hold` and the `Grant` while the daemon works on the request. After 2 ms without a grant the general path takes over
 that request. The medians of three runs fell to 114–141 µs and 98–126 µs, on a busy machine. The target of 61 µs is below what the connection alone takes, so it needs a C extension
 or another transport. Building the `Grant` only on its first use would save perhaps 10 µs more, and would need a second kind of entry in the check for self-deadlocks.
+
+python-short-path.md continues from here, and reaches the target in pure Python.

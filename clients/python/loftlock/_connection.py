@@ -491,8 +491,9 @@ class Connection:
             while not self.close_reason:
                 self._socket.epoll.poll(_RECHECK_INTERVAL, 1)
                 self.leading_tasks.clear()  # Their event loop may be blocked.
-                if not self._leader:
-                    self.read_events()
+                with mutex:
+                    if not self._leader:
+                        self.read_events()
                 if self._is_paused and not self.close_reason:
                     self._resume_session()
         except Exception as error:  # Without this thread, no caller could rely on its locks.
