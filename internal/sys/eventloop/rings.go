@@ -18,6 +18,9 @@ import (
 const (
 	// ringIdleTimeout closes a ring without input.
 	ringIdleTimeout = 50 * time.Microsecond
+	// The kernel often queues a woken client on the loop's core, where a spinning loop with a high priority
+	// would delay it by milliseconds. So the other clients' rings stay closed for wakeUpTime.
+	wakeUpTime = 500 * time.Microsecond
 	// maxOpenRingCount bounds the work of one iteration.
 	maxOpenRingCount = 16
 	// checksPerPoll loads of a ring take about as long as one poll of the sockets.
@@ -46,13 +49,30 @@ type polledRing struct {
 type ringPoller struct {
 	// polled changes only in Dispatch. It has every open ring.
 	polled []polledRing
-	// hasSocketOutput says that a socket write may have woken a process since the last Dispatch. needsYield is its copy for Wait.
-	hasSocketOutput, needsYield bool
+	// lastWoken is the local client that the loop has last sent to through its socket, at lastWakeTime.
+	// otherWakeTime is the same time for any other one.
+	lastWoken                   *Connection
+	lastWakeTime, otherWakeTime time.Duration
 	// deadline is the first time at which a ring is idle.
 	deadline time.Duration
 }
 
 func (p *ringPoller) isActive() bool { return len(p.polled) > 0 }
+
+func (p *ringPoller) recordWakeUp(woken *Connection) {
+	if p.lastWoken != woken {
+		p.lastWoken, p.otherWakeTime = woken, p.lastWakeTime
+	}
+	p.lastWakeTime = boottime.Now()
+}
+
+// hasWokenOther reports whether a client other than that of c was woken within wakeUpTime before now.
+func (p *ringPoller) hasWokenOther(c *Connection, now time.Duration) bool {
+	if p.lastWoken == c {
+		return now-p.otherWakeTime < wakeUpTime
+	}
+	return now-p.lastWakeTime < wakeUpTime
+}
 
 // AttachRings sends message with the descriptor of new rings, and then uses them. The connection must have none.
 // If the other side corrupts them, handleError is called in place of Handler.HandleInput, and must close the connection.
@@ -103,7 +123,9 @@ func (c *Connection) releaseRings() {
 // recordSocketWrite follows each write to the socket.
 func (c *Connection) recordSocketWrite(length int) {
 	c.outputOffset += uint64(length)
-	c.loop.rings.hasSocketOutput = true
+	if c.options.IsLimited {
+		c.loop.rings.recordWakeUp(c)
+	}
 	if c.rings != nil {
 		c.rings.Output.ReportSocketWrite(c.outputOffset)
 	}
@@ -123,7 +145,7 @@ func (c *Connection) tryWriteRing() bool {
 // canUseRing reports whether nothing restricts the connection's input. All limits are then applied on the socket alone.
 func (c *Connection) canUseRing() bool {
 	return c.input.length == 0 && !c.isPaused && !c.IsBlocked() && !c.hasHungUp && !c.isAboveLimit() &&
-		(c.loop.waiter.mayYield() || ring.IsForced)
+		(!c.loop.rings.hasWokenOther(c, c.loop.now) || ring.IsForced)
 }
 
 // openRing follows input from the socket, in Dispatch.
@@ -191,7 +213,7 @@ func (l *Loop) dispatchRings() {
 // updatePolledRings ends a Dispatch.
 func (l *Loop) updatePolledRings() {
 	p := &l.rings
-	p.needsYield, p.hasSocketOutput, p.deadline = p.hasSocketOutput, false, NoDeadline
+	p.deadline = NoDeadline
 	p.polled = slices.DeleteFunc(p.polled, func(polled polledRing) bool {
 		c := polled.connection
 		r := c.rings
@@ -219,9 +241,6 @@ func (l *Loop) releasePolledRings() {
 func (l *Loop) pollRings(deadline time.Duration) {
 	p := &l.rings
 	l.waiter.setBusy(true)
-	if p.needsYield {
-		l.waiter.yieldProcessor()
-	}
 	for l.pollEvents(); l.eventCount == 0; l.pollEvents() {
 		for range checksPerPoll / len(p.polled) {
 			for _, polled := range p.polled {

@@ -145,6 +145,17 @@ func TestIncompleteOrPausedInputClosesTheRing(t *testing.T) {
 	}
 }
 
+func TestWakingAnotherClientClosesTheRing(t *testing.T) {
+	f := newRingFixture(t)
+	neighbor, _ := attachEcho(t, f.loop)
+	f.writeRing("record:")
+	f.loop.Wait(NoDeadline)
+	neighbor.connection.SendAndFlush([]byte("answer"))
+	if f.loop.Dispatch(); f.pair.Output.IsOpen() != ring.IsForced || f.consumedLength != len(f.sent) {
+		t.Errorf("the ring is open: %t, after %d of %d bytes", f.pair.Output.IsOpen(), f.consumedLength, len(f.sent))
+	}
+}
+
 func TestOutputContinuesOnTheSocketWhenTheRingIsFull(t *testing.T) {
 	f := newRingFixture(t)
 	for index := range ring.Capacity/recordLength + 10 {
