@@ -19,7 +19,8 @@ const (
 	// ringIdleTimeout closes a ring without input.
 	ringIdleTimeout = 50 * time.Microsecond
 	// The kernel often queues a woken client on the loop's core, where a spinning loop with a high priority
-	// would delay it by milliseconds. So the other clients' rings stay closed for wakeUpTime.
+	// would delay it by milliseconds. So the other clients' rings stay closed for wakeUpTime,
+	// and those clients yield while they spin.
 	wakeUpTime = 500 * time.Microsecond
 	// maxOpenRingCount bounds the work of one iteration.
 	maxOpenRingCount = 16
@@ -155,6 +156,7 @@ func (c *Connection) openRing() {
 		return
 	}
 	r.inputTime = c.loop.now
+	r.Output.RequestYield(poller.hasWokenOther(c, c.loop.now))
 	if !c.canUseRing() || !r.isPolled && len(poller.polled) == maxOpenRingCount || !r.backoff.AllowSpin() {
 		return
 	}

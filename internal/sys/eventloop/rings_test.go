@@ -154,6 +154,12 @@ func TestWakingAnotherClientClosesTheRing(t *testing.T) {
 	if f.loop.Dispatch(); f.pair.Output.IsOpen() != ring.IsForced || f.consumedLength != len(f.sent) {
 		t.Errorf("the ring is open: %t, after %d of %d bytes", f.pair.Output.IsOpen(), f.consumedLength, len(f.sent))
 	}
+	f.writeSocket("record:")
+	f.loop.Wait(NoDeadline)
+	neighbor.connection.SendAndFlush([]byte("answer"))
+	if f.loop.Dispatch(); !f.pair.Input.ShouldYield() {
+		t.Error("the spinning client is not asked to yield")
+	}
 }
 
 func TestOutputContinuesOnTheSocketWhenTheRingIsFull(t *testing.T) {

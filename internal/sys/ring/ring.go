@@ -29,7 +29,9 @@ type ring struct {
 	control atomic.Uint64
 	// socketOffset is the end offset of the bytes that the Writer has last sent through the socket.
 	socketOffset atomic.Uint64
-	_            [48]byte
+	// yieldFlag is nonzero while the Writer asks a spinning Reader to yield its processor.
+	yieldFlag atomic.Uint64
+	_         [40]byte
 	// readOffset is the offset up to which the Reader has copied the bytes.
 	readOffset atomic.Uint64
 	_          [56]byte
@@ -73,6 +75,15 @@ func (w *Writer) TryWrite(data []byte, offset uint64) bool {
 // ReportSocketWrite tells a spinning Reader that the socket has the stream up to endOffset.
 func (w *Writer) ReportSocketWrite(endOffset uint64) { w.ring.socketOffset.Store(endOffset) }
 
+// RequestYield selects whether the Reader should yield its processor while it spins.
+func (w *Writer) RequestYield(isRequested bool) {
+	var flag uint64
+	if isRequested {
+		flag = 1
+	}
+	w.ring.yieldFlag.Store(flag)
+}
+
 // Reader is the receiving end of a ring. The parameter offset of its methods is the number of bytes received so far.
 type Reader struct{ ring *ring }
 
@@ -95,6 +106,9 @@ func (r Reader) HasChanged(offset uint64) bool {
 
 // HasSocketInput reports whether the Writer has sent further bytes through the socket.
 func (r Reader) HasSocketInput(offset uint64) bool { return r.ring.socketOffset.Load() > offset }
+
+// ShouldYield returns the last argument of Writer.RequestYield.
+func (r Reader) ShouldYield() bool { return r.ring.yieldFlag.Load() != 0 }
 
 // Read moves all bytes of the ring into buffer, which has room for Capacity, and returns their number.
 func (r Reader) Read(buffer []byte, offset uint64) (int, error) {

@@ -27,10 +27,10 @@ func createTestPairs(t testing.TB) (server, client *Pair, descriptor int) {
 func TestLayoutIsTheDocumentedOne(t *testing.T) {
 	var shared ring
 	actual := [...]uintptr{
-		unsafe.Offsetof(shared.control), unsafe.Offsetof(shared.socketOffset), unsafe.Offsetof(shared.readOffset),
-		unsafe.Offsetof(shared.data), unsafe.Sizeof(shared), uintptr(PairBytes),
+		unsafe.Offsetof(shared.control), unsafe.Offsetof(shared.socketOffset), unsafe.Offsetof(shared.yieldFlag),
+		unsafe.Offsetof(shared.readOffset), unsafe.Offsetof(shared.data), unsafe.Sizeof(shared), uintptr(PairBytes),
 	}
-	if expected := [...]uintptr{0, 8, 64, 128, 2048, 4096}; actual != expected {
+	if expected := [...]uintptr{0, 8, 16, 64, 128, 2048, 4096}; actual != expected {
 		t.Errorf("the offsets and sizes are %v: expected %v", actual, expected)
 	}
 }

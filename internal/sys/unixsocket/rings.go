@@ -109,7 +109,13 @@ func (c *DirectConn) spinOnRing(uintptr) {
 	input, startTime := r.pair.Input, time.Now()
 	r.timedOut = false
 	for checkCount := 1; !r.timedOut && !input.HasChanged(d.offset) && !input.HasSocketInput(d.offset); checkCount++ {
-		r.timedOut = checkCount%checksPerClockRead == 0 && time.Since(startTime) > r.timeout
+		if checkCount%checksPerClockRead != 0 {
+			continue
+		}
+		if input.ShouldYield() {
+			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // cannot fail
+		}
+		r.timedOut = time.Since(startTime) > r.timeout
 	}
 	input.Close()
 	d.length, r.readError = input.Read(d.buffer, d.offset)
