@@ -108,4 +108,4 @@ func (e *Engine) DescribeRequest(id SessionID, requestID uint32) *wire.ListedLoc
 }
 
 // TakeServiceLeaseDemand reports whether the node has served a request, since the last call, that a service lease makes faster.
-func (e *Engine) TakeServiceLeaseDemand() bool { return e.master.TakeServiceLeaseDemand() }
+func (e *Engine) TakeServiceLeaseDemand() bool { return e.master.Claims.TakeServiceLeaseDemand() }

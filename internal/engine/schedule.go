@@ -90,7 +90,7 @@ func (e *Engine) runTasks() bool {
 }
 
 func (e *Engine) hasExcessIdleState() bool {
-	return e.requester.HasExcessIdleState() || e.master.HasExcessIdleState()
+	return e.requester.HasExcessIdleState() || e.master.Idle.HasExcessIdleState()
 }
 
 func (e *Engine) runHousekeeping() {

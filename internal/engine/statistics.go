@@ -76,7 +76,7 @@ func (e *Engine) GetStatistics() wire.EngineStatistics {
 		TakeoverCount:             e.directory.TakeoverCount,
 		AwaitedGroups:             int64(e.requester.Inquirer.CountAwaitedGroups()),
 		PartialGroups:             int64(e.master.CountPartial()),
-		ParkedRequests:            int64(e.master.CountSilentWaits()),
+		ParkedRequests:            int64(e.master.Parked.CountSilentWaits()),
 		HotGroups:                 e.rebalancer.ListHotGroups(),
 	}
 }

@@ -78,21 +78,21 @@ func (e *Engine) listForegroundTasks(turns *turnOrder) {
 	if turns.takeTurn(m.Delegator.CanResumeRecalls()) {
 		m.Delegator.ResumeRecalls()
 	}
-	if turns.takeTurn(m.CanSendClaims()) {
-		m.SendClaims()
+	if turns.takeTurn(m.Claims.CanSendClaims()) {
+		m.Claims.SendClaims()
 	}
-	if turns.takeTurn(m.CanResumeRevocations()) {
-		m.ResumeRevocations()
+	if turns.takeTurn(m.Backups.CanResumeRevocations()) {
+		m.Backups.ResumeRevocations()
 	}
-	if turns.takeTurn(m.CanResumeParked()) {
-		m.ResumeParked()
+	if turns.takeTurn(m.Parked.CanResumeParked()) {
+		m.Parked.ResumeParked()
 	}
 	// These free memory, and must keep up with the clients.
 	if turns.takeTurn(r.CanEvict()) {
 		r.Evict()
 	}
-	if turns.takeTurn(m.CanEvict()) {
-		m.Evict()
+	if turns.takeTurn(m.Idle.CanEvict()) {
+		m.Idle.Evict()
 	}
 	if turns.takeTurn(m.CanResumeDiscards()) {
 		m.ResumeDiscards()
@@ -104,8 +104,8 @@ func (e *Engine) listBackgroundTasks(turns *turnOrder) {
 	if turns.takeTurn(r.HasClosingSessions()) {
 		r.ReleaseClosedSessions()
 	}
-	if turns.takeTurn(m.IsPurging()) {
-		m.ContinuePurge()
+	if turns.takeTurn(m.Purger.IsPurging()) {
+		m.Purger.ContinuePurge()
 	}
 	if turns.takeTurn(r.IsRelocating()) {
 		r.ContinueRelocation()
@@ -134,8 +134,8 @@ func (e *Engine) listBackgroundTasks(turns *turnOrder) {
 	if turns.takeTurn(m.CanResumeTransfers()) {
 		m.ResumeTransfers()
 	}
-	if turns.takeTurn(m.IsScanningBackups()) {
-		m.ContinueBackupScan()
+	if turns.takeTurn(m.Backups.IsScanningBackups()) {
+		m.Backups.ContinueBackupScan()
 	}
 	if turns.takeTurn(m.CanFinishCompact()) {
 		m.FinishCompact()

@@ -98,7 +98,7 @@ func TestPurgeReachesItsEndDuringChurn(t *testing.T) {
 		}
 		c.removeWorkers(index, index+1)
 		server.Run()
-		if server.Run(); index == 1 && !server.master.IsPurging() {
+		if server.Run(); index == 1 && !server.master.Purger.IsPurging() {
 			t.Fatal("the pass has ended between two removals: raise lockCount")
 		}
 	}

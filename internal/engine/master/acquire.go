@@ -1,9 +1,8 @@
 package master
 
 import (
-	"slices"
-
 	"cmp"
+	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
@@ -31,13 +30,13 @@ func (m *Master) handleAcquire(sender view.MemberID, message *peer.Acquire) {
 
 func (m *Master) receiveAcquisition(cell arena.Cell, groupCopy *Copy, owner view.MemberID, message *peer.Acquire) {
 	m.Activity.Master.Count += uint64(message.ItemCount)
-	m.dropParked(owner, getFirstAddress(message))
+	m.Parked.dropParked(owner, getFirstAddress(message))
 	key := parkedKey{Reference: message.Reference, fileIndex: message.File.Index}
-	if len(m.parked.lists) > 0 && m.findParkedPredecessors(cell, message, &key) {
-		m.park(key, owner, message, waitCondition{})
-		m.shortenParkedList(key)
+	if len(m.Parked.lists) > 0 && m.Parked.findParkedPredecessors(cell, message, &key) {
+		m.Parked.park(key, owner, message, waitCondition{})
+		m.Parked.shortenParkedList(key)
 	} else if cause := m.acquire(cell, groupCopy, owner, message, nil); cause.isPresent {
-		m.park(key, owner, message, cause)
+		m.Parked.park(key, owner, message, cause)
 	}
 }
 
@@ -58,11 +57,11 @@ func (m *Master) acquire(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, message *peer.Acquire, parked *parkedRequest,
 ) waitCondition {
 	switch {
-	case !m.IsPurging():
-	case !m.purgeFile(cell, delegationFile) || !m.purgeFile(cell, message.File):
+	case !m.Purger.IsPurging():
+	case !m.Purger.purgeFile(cell, delegationFile) || !m.Purger.purgeFile(cell, message.File):
 		return waitCondition{isPresent: true}
-	case !m.purgeBlockers(cell, owner, message):
-		return waitCondition{isPresent: true, list: &m.parked.forPurge}
+	case !m.Purger.purgeBlockers(cell, owner, message):
+		return waitCondition{isPresent: true, list: &m.Parked.forPurge}
 	}
 	var answer peer.Answer // a composite literal would be built and then copied
 	answer.LockAddress, answer.WasParked = getFirstAddress(message), parked != nil
@@ -70,7 +69,7 @@ func (m *Master) acquire(
 	switch cause := m.prepareGroup(cell, groupCopy, owner, &message.Acquisition, parked, &answer); {
 	case cause.lacksMemory:
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitParking
-	case cause.isRevocation && parked == nil && m.mustPostponeWriter(&message.Acquisition):
+	case cause.isRevocation && parked == nil && m.Backups.mustPostponeWriter(&message.Acquisition):
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitParking // without a retry hint
 		answer.Put(m.Network.Allocate(owner, network.Reply, network.Immediate, answer.Len()))
 		return waitCondition{}
@@ -83,7 +82,7 @@ func (m *Master) acquire(
 	}
 	previousLength := m.Cells.Len()
 	cause := m.takeLocks(cell, groupCopy, owner, &message.Acquisition, &answer)
-	m.deleteSealIfUnused(cell, groupCopy, message.File.Index)
+	m.Seals.deleteSealIfUnused(cell, groupCopy, message.File.Index)
 	m.chargeCopy(cell, groupCopy, previousLength)
 	// Each move has the waiting requests repeated. If they counted, they could cause the next move.
 	isRepeated := answer.Outcome == peer.OutcomeQueued && m.Cells.Len() == previousLength
@@ -110,18 +109,18 @@ func (m *Master) prepareGroup(
 		}
 		m.Counters.PartialGrantCount++
 	}
-	if cause = m.checkClaim(cell, groupCopy, owner, acquisition, parked != nil); cause.isPresent {
+	if cause = m.Claims.checkClaim(cell, groupCopy, owner, acquisition, parked != nil); cause.isPresent {
 		return cause
 	}
 	current := m.Delegator.findTerm(cell, groupCopy)
 	switch {
 	case acquisition.File.Index == resource.SealFileIndex:
-		return m.prepareSeal(cell, groupCopy, owner, acquisition, answer)
+		return m.Seals.prepareSeal(cell, groupCopy, owner, acquisition, answer)
 	case acquisition.File.Index == resource.DelegationFileIndex:
 		if !m.Delegator.canDelegate(cell, groupCopy) && m.Table.FindLock(cell, owner, answer.LockID) == 0 {
 			answer.Outcome = peer.OutcomeWouldBlock
 		}
-	case m.isRedirected(cell, groupCopy, acquisition.File):
+	case m.Seals.isRedirected(cell, groupCopy, acquisition.File):
 		if current != nil && current.FindImported() != nil && groupCopy.flags&isSealed == 0 {
 			return m.Delegator.awaitImportedDelegates(current) // as the request for the seal would
 		}
@@ -131,11 +130,11 @@ func (m *Master) prepareGroup(
 		cause = m.Delegator.prepareRequest(cell, current, owner, acquisition, answer)
 		m.chargeCopy(cell, groupCopy, previousLength)
 	}
-	if !cause.isPresent && m.Network.HasSilentMembers() && m.isBlockedBySilentHolder(cell, owner, acquisition, parked) {
-		return waitCondition{isPresent: true, isSilent: true, list: &m.parked.forSilentHolders}
+	if !cause.isPresent && m.Network.HasSilentMembers() && m.Parked.isBlockedBySilentHolder(cell, owner, acquisition, parked) {
+		return waitCondition{isPresent: true, isSilent: true, list: &m.Parked.forSilentHolders}
 	}
 	if m.Table.HasValues() && !cause.isPresent && answer.Outcome == peer.OutcomeGranted {
-		return m.revokeBackups(cell, owner, acquisition)
+		return m.Backups.revokeBackups(cell, owner, acquisition)
 	}
 	return cause
 }
@@ -174,7 +173,7 @@ func (m *Master) takeLocks(
 		}
 		switch acquisition.File.Index {
 		case resource.SealFileIndex:
-			network.Send(m.Network, owner, peer.Seal{LockAddress: answer.LockAddress, Filter: m.seals[cell]})
+			network.Send(m.Network, owner, peer.Seal{LockAddress: answer.LockAddress, Filter: m.Seals.filters[cell]})
 		case resource.DelegationFileIndex:
 			m.Delegator.addDelegate(cell, groupCopy, lock)
 		default:
@@ -190,7 +189,7 @@ func (m *Master) takeLocks(
 	for _, lockCell := range locks[:acquisition.ItemCount] {
 		if lockCell != 0 {
 			if m.Table.Announce(lockCell); m.Table.HasValues() {
-				m.sendMissingBackup(m.Table.GetLock(lockCell).GetResource())
+				m.Backups.sendMissingBackup(m.Table.GetLock(lockCell).GetResource())
 			}
 		}
 	}

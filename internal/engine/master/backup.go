@@ -26,75 +26,95 @@ type backupScan struct {
 	endedAt          time.Duration
 }
 
+// backupHost is what ValueBackups needs of the master.
+type backupHost interface {
+	IsPartial(cell arena.Cell) bool
+	chargeCopy(cell arena.Cell, groupCopy *Copy, previousLength int)
+	sendTransferEnd(current *transition)
+}
+
+// ValueBackups is the part of a master that sends and revokes the backups of value blocks.
+type ValueBackups struct {
+	copyTable
+	host   backupHost
+	parked *ParkedRequests
+	// transitions is that of the master.
+	transitions map[arena.Cell]*transition
+
+	scan     backupScan
+	waits    []*revocationWait
+	exported []*transition // the migrations that wait for canEndTransfer
+}
+
 // sendMissingBackup follows a change of the locks of target, and precedes chargeCopy.
-func (m *Master) sendMissingBackup(target locktable.Resource) {
-	first := m.Table.FindValueLock(target)
-	if first == nil || m.Table.HasWriter(target) {
+func (b *ValueBackups) sendMissingBackup(target locktable.Resource) {
+	first := b.Table.FindValueLock(target)
+	if first == nil || b.Table.HasWriter(target) {
 		return
 	}
-	cell := m.Table.GetGroup(first)
-	if backup := m.findUsableBackup(cell, target); backup != nil {
-		m.backupScan.isDue = m.backupScan.isDue || backup.RevocationOffset.Load() != 0
+	cell := b.Table.GetGroup(first)
+	if backup := b.findUsableBackup(cell, target); backup != nil {
+		b.scan.isDue = b.scan.isDue || backup.RevocationOffset.Load() != 0
 		return
 	}
-	m.Table.DeleteBackup(target)
-	holder := m.Table.FindWeakestLock(target, m.canHoldBackup)
+	b.Table.DeleteBackup(target)
+	holder := b.Table.FindWeakestLock(target, b.canHoldBackup)
 	if holder == nil {
 		return
 	}
-	if m.IsInOwnRack(holder.Owner) {
-		isInOtherRack := func(lock *locktable.Lock) bool { return m.canHoldBackup(lock) && !m.IsInOwnRack(lock.Owner) }
-		holder = cmp.Or(m.Table.FindWeakestLock(target, isInOtherRack), holder)
+	if b.IsInOwnRack(holder.Owner) {
+		isInOtherRack := func(lock *locktable.Lock) bool { return b.canHoldBackup(lock) && !b.IsInOwnRack(lock.Owner) }
+		holder = cmp.Or(b.Table.FindWeakestLock(target, isInOtherRack), holder)
 	}
-	address := m.GetAddress(holder)
+	address := b.GetAddress(holder)
 	// A parked writer would have to revoke the backup again.
-	hasParked := m.parked.lists[parkedKey{Reference: address.Reference, fileIndex: m.Table.GetFileIndex(holder)}] != nil
-	if hasParked || m.IsPartial(cell) || !m.Network.HasCredit(holder.Owner, network.Bulk) || !m.Memory.CanAllocate(1, m.Memory.Admission) {
-		m.backupScan.isDue = true
+	hasParked := b.parked.lists[parkedKey{Reference: address.Reference, fileIndex: b.Table.GetFileIndex(holder)}] != nil
+	if hasParked || b.host.IsPartial(cell) || !b.Network.HasCredit(holder.Owner, network.Bulk) || !b.Memory.CanAllocate(1, b.Memory.Admission) {
+		b.scan.isDue = true
 		return
 	}
-	demotedEpoch := m.View.FindMember(holder.Owner).DemotedEpoch
-	m.Table.CreateBackup(holder, demotedEpoch)
-	network.SendAs(m.Network, holder.Owner, network.Bulk, network.Immediate,
-		peer.ValueBackup{LockAddress: address, DemotedEpoch: demotedEpoch, Value: m.Table.GetValue(holder)})
+	demotedEpoch := b.View.FindMember(holder.Owner).DemotedEpoch
+	b.Table.CreateBackup(holder, demotedEpoch)
+	network.SendAs(b.Network, holder.Owner, network.Bulk, network.Immediate,
+		peer.ValueBackup{LockAddress: address, DemotedEpoch: demotedEpoch, Value: b.Table.GetValue(holder)})
 }
 
 // canHoldBackup excludes a successor, whose replays may add a writer to a fragment that only it uses.
-func (m *Master) canHoldBackup(lock *locktable.Lock) bool {
-	return lock.Owner != m.Self && lock.Options&peer.OptionBackup != 0 && !lock.IsWaiting() &&
-		m.IsAlive(lock.Owner) && !m.Network.IsSilent(lock.Owner) && m.FindPredecessor(lock.Owner) == 0
+func (b *ValueBackups) canHoldBackup(lock *locktable.Lock) bool {
+	return lock.Owner != b.Self && lock.Options&peer.OptionBackup != 0 && !lock.IsWaiting() &&
+		b.IsAlive(lock.Owner) && !b.Network.IsSilent(lock.Owner) && b.FindPredecessor(lock.Owner) == 0
 }
 
 // findUsableBackup returns the backup of target if its node may still give it to a rebuild, or nil.
-func (m *Master) findUsableBackup(cell arena.Cell, target locktable.Resource) *locktable.Backup {
-	backup := m.Table.FindBackup(target)
-	if backup == nil || m.isEffective(getRevocation(backup)) || m.Table.FindLock(cell, backup.GetOwner(), backup.LockID) == 0 {
+func (b *ValueBackups) findUsableBackup(cell arena.Cell, target locktable.Resource) *locktable.Backup {
+	backup := b.Table.FindBackup(target)
+	if backup == nil || b.isEffective(getRevocation(backup)) || b.Table.FindLock(cell, backup.GetOwner(), backup.LockID) == 0 {
 		return nil
 	}
 	return backup
 }
 
-func (m *Master) startBackupScanIfDue() {
-	scan, interval := &m.backupScan, backupScanInterval+time.Duration(m.Cells.Len())*backupScanTimePerCell
-	if scan.isDue && !scan.isRunning && m.Now-scan.endedAt >= interval {
-		scan.isDue, scan.isRunning = false, m.Table.HasValues()
+func (b *ValueBackups) startBackupScanIfDue() {
+	scan, interval := &b.scan, backupScanInterval+time.Duration(b.Cells.Len())*backupScanTimePerCell
+	if scan.isDue && !scan.isRunning && b.Now-scan.endedAt >= interval {
+		scan.isDue, scan.isRunning = false, b.Table.HasValues()
 	}
 }
 
 // IsScanningBackups reports whether ContinueBackupScan has work.
-func (m *Master) IsScanningBackups() bool { return m.backupScan.isRunning }
+func (b *ValueBackups) IsScanningBackups() bool { return b.scan.isRunning }
 
 // ContinueBackupScan visits value blocks while the work budget lasts.
-func (m *Master) ContinueBackupScan() {
-	scan := &m.backupScan
-	scan.cursor = m.Cells.Scan(scan.cursor, locktable.TagValue, func(valueCell arena.Cell) {
-		target := m.Table.GetValueResource(valueCell)
-		cell := m.Table.GetGroup(m.Table.FindValueLock(target))
-		if groupCopy := m.GetCopy(cell); groupCopy.State == Active {
-			previousLength := m.Cells.Len()
-			m.sendMissingBackup(target)
-			m.chargeCopy(cell, groupCopy, previousLength)
+func (b *ValueBackups) ContinueBackupScan() {
+	scan := &b.scan
+	scan.cursor = b.Cells.Scan(scan.cursor, locktable.TagValue, func(valueCell arena.Cell) {
+		target := b.Table.GetValueResource(valueCell)
+		cell := b.Table.GetGroup(b.Table.FindValueLock(target))
+		if groupCopy := b.GetCopy(cell); groupCopy.State == Active {
+			previousLength := b.Cells.Len()
+			b.sendMissingBackup(target)
+			b.host.chargeCopy(cell, groupCopy, previousLength)
 		}
 	})
-	scan.isRunning, scan.endedAt = scan.cursor != 0, m.Now
+	scan.isRunning, scan.endedAt = scan.cursor != 0, b.Now
 }

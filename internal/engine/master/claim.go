@@ -33,7 +33,7 @@ type claim struct {
 	requestsValues                 bool
 	// lackedLease is set if a request in parked has needed everything.
 	lackedLease bool
-	// isUnsent is set while the claim is in claimTable.unsent.
+	// isUnsent is set while the claim is in Claims.unsent.
 	isUnsent bool
 	parked   []parkedKey
 }
@@ -43,7 +43,21 @@ func (c *claim) isAwaited() bool { return len(c.parked) > 0 || c.requestsValues 
 // readOnlyClaim stands for the record of each copy that has claimed intent.ReadOnly under the service lease of its generation.
 var readOnlyClaim = &claim{Record: intent.NewRecord(*intent.ReadOnly)}
 
-type claimTable struct {
+// claimHost is what Claims needs of the master.
+type claimHost interface {
+	IsStable(cell arena.Cell) bool
+	isChild(cell arena.Cell) bool
+}
+
+// Claims is the part of a master that narrows and widens the claims of its copies.
+type Claims struct {
+	copyTable
+	host     claimHost
+	parked   *ParkedRequests
+	counters *Counters
+	// HasNewValues is set when a group may have got its first value block. The handover clears it.
+	HasNewValues bool
+
 	byCopy map[arena.Cell]*claim
 	// awaited holds the copies whose claims may be awaited.
 	awaited container.Queue[arena.Cell]
@@ -52,96 +66,105 @@ type claimTable struct {
 	policy narrowingPolicy
 }
 
+func (c *Claims) initialize(copies copyTable, host claimHost, parked *ParkedRequests, counters *Counters) {
+	c.copyTable, c.host, c.parked, c.counters = copies, host, parked, counters
+	c.byCopy, c.awaited = make(map[arena.Cell]*claim), container.NewQueue[arena.Cell](c.Memory.HeapBytes)
+	c.unsent = network.NewWaitQueue[arena.Cell](c.Network)
+	for level := range c.policy.readOnlyAttempts {
+		c.policy.readOnlyAttempts[level] = container.NewQueue[readOnlyAttempt](c.Memory.HeapBytes)
+	}
+}
+
 // findOrAddClaim never returns readOnlyClaim.
-func (m *Master) findOrAddClaim(cell arena.Cell) *claim {
-	found := m.claims.byCopy[cell]
+func (c *Claims) findOrAddClaim(cell arena.Cell) *claim {
+	found := c.byCopy[cell]
 	if found != nil && found != readOnlyClaim {
 		return found
 	}
 	confirmed := peer.AllIntents()
-	if m.deleteClaim(cell); found != nil {
+	if c.deleteClaim(cell); found != nil {
 		confirmed = found.Confirmed
 	}
-	if confirmed.Master = m.Self; m.HasRack { // the domain's intents have every slot
-		confirmed.Rack = intent.HashRack(m.View.FindMember(m.Self))
+	if confirmed.Master = c.Self; c.HasRack { // the domain's intents have every slot
+		confirmed.Rack = intent.HashRack(c.View.FindMember(c.Self))
 	}
-	added := &claim{Record: intent.NewRecord(confirmed), confirmedEpoch: node.GetEpoch(m.GetCopy(cell).generation.Load())}
-	m.claims.byCopy[cell] = added
-	*m.Memory.HeapBytes += claimCost
+	added := &claim{Record: intent.NewRecord(confirmed), confirmedEpoch: node.GetEpoch(c.GetCopy(cell).generation.Load())}
+	c.byCopy[cell] = added
+	*c.Memory.HeapBytes += claimCost
 	return added
 }
 
 // deleteClaim follows the end of a copy's generation, or the confirmation that it claims everything.
-func (m *Master) deleteClaim(cell arena.Cell) {
-	switch deleted := m.claims.byCopy[cell]; deleted {
+func (c *Claims) deleteClaim(cell arena.Cell) {
+	switch deleted := c.byCopy[cell]; deleted {
 	case nil:
 		return
 	case readOnlyClaim:
-		*m.Memory.HeapBytes -= readOnlyClaimCost
+		*c.Memory.HeapBytes -= readOnlyClaimCost
 	default:
-		m.wakeParked(&deleted.parked)
-		*m.Memory.HeapBytes -= claimCost
+		c.parked.wakeParked(&deleted.parked)
+		*c.Memory.HeapBytes -= claimCost
 	}
-	delete(m.claims.byCopy, cell)
+	delete(c.byCopy, cell)
 }
 
 // checkClaim returns what a request must wait for, and asks the directory for it.
-func (m *Master) checkClaim(cell arena.Cell, groupCopy *Copy, owner view.MemberID, request *peer.Acquisition, wasParked bool) waitCondition {
+func (c *Claims) checkClaim(cell arena.Cell, groupCopy *Copy, owner view.MemberID, request *peer.Acquisition, wasParked bool) waitCondition {
 	switch {
-	case !m.AllowsDemotion || groupCopy.flags&keepsValues != 0:
+	case !c.AllowsDemotion || groupCopy.flags&keepsValues != 0:
 	case request.Options&peer.OptionValue != 0:
-		return m.awaitClaim(cell, m.claimValues(cell))
+		return c.awaitClaim(cell, c.claimValues(cell))
 	default:
 		// A request that was parked could undo the widening that it has waited for.
-		if !wasParked && (owner != m.Self || m.boundsOtherNodes()) {
-			m.observeRequest(cell, groupCopy, owner, request)
+		if !wasParked && (owner != c.Self || c.boundsOtherNodes()) {
+			c.observeRequest(cell, groupCopy, owner, request)
 		} else if request.IsTry && !wasParked {
-			m.observeOwnTry(cell, groupCopy, request)
+			c.observeOwnTry(cell, groupCopy, request)
 		}
-		if len(m.claims.byCopy) == 0 {
+		if len(c.byCopy) == 0 {
 			break
 		}
-		if current := m.claims.byCopy[cell]; current != nil && !m.coverRequest(cell, groupCopy, current, owner, request) {
-			return m.awaitClaim(cell, m.claims.byCopy[cell])
+		if current := c.byCopy[cell]; current != nil && !c.coverRequest(cell, groupCopy, current, owner, request) {
+			return c.awaitClaim(cell, c.byCopy[cell])
 		}
 	}
 	return waitCondition{}
 }
 
-func (m *Master) awaitClaim(cell arena.Cell, current *claim) waitCondition {
+func (c *Claims) awaitClaim(cell arena.Cell, current *claim) waitCondition {
 	if !current.isAwaited() {
-		m.claims.awaited.Push(cell)
+		c.awaited.Push(cell)
 	}
 	return waitCondition{isPresent: true, list: &current.parked}
 }
 
 // protectValues follows a value block that has reached a copy without a request that could wait for the claim.
-func (m *Master) protectValues(cell arena.Cell) {
-	if groupCopy := m.GetCopy(cell); !m.AllowsDemotion {
-		m.markValues(groupCopy)
+func (c *Claims) protectValues(cell arena.Cell) {
+	if groupCopy := c.GetCopy(cell); !c.AllowsDemotion {
+		c.markValues(groupCopy)
 	} else if groupCopy.flags&keepsValues == 0 {
-		m.claimValues(cell)
+		c.claimValues(cell)
 	}
 }
 
-func (m *Master) markValues(groupCopy *Copy) {
-	m.HasNewValues = m.HasNewValues || groupCopy.flags&keepsValues == 0
+func (c *Claims) markValues(groupCopy *Copy) {
+	c.HasNewValues = c.HasNewValues || groupCopy.flags&keepsValues == 0
 	groupCopy.flags |= keepsValues
 }
 
-func (m *Master) claimValues(cell arena.Cell) *claim {
-	current := m.findOrAddClaim(cell)
+func (c *Claims) claimValues(cell arena.Cell) *claim {
+	current := c.findOrAddClaim(cell)
 	if !current.requestsValues {
-		current.Requested.Slots, current.requestsValues, m.HasNewValues = peer.AllIntents().Slots, true, true
-		m.claims.awaited.Push(cell)
-		m.requestClaim(cell, current, network.Immediate)
+		current.Requested.Slots, current.requestsValues, c.HasNewValues = peer.AllIntents().Slots, true, true
+		c.awaited.Push(cell)
+		c.requestClaim(cell, current, network.Immediate)
 	}
 	return current
 }
 
 // coverRequest reports whether the confirmed claim covers a request, and else asks for a wider one.
-func (m *Master) coverRequest(cell arena.Cell, groupCopy *Copy, current *claim, owner view.MemberID, request *peer.Acquisition) bool {
-	demand := intent.Demand{Intents: intent.FindIntents(&current.Confirmed, m.View, owner), FileIndex: request.File.Index}
+func (c *Claims) coverRequest(cell arena.Cell, groupCopy *Copy, current *claim, owner view.MemberID, request *peer.Acquisition) bool {
+	demand := intent.Demand{Intents: intent.FindIntents(&current.Confirmed, c.View, owner), FileIndex: request.File.Index}
 	if !intent.IsBounded(&current.Confirmed, demand.Intents) {
 		return true
 	}
@@ -149,100 +172,100 @@ func (m *Master) coverRequest(cell arena.Cell, groupCopy *Copy, current *claim, 
 	if current == readOnlyClaim {
 		epoch = node.GetEpoch(groupCopy.generation.Load())
 	}
-	demand.NeedsEverything, demand.IsDelegation = !m.HasServiceLease(epoch), request.File.Index == resource.DelegationFileIndex
-	if request.Range == nil && !m.isFailingTry(cell, owner, request) {
+	demand.NeedsEverything, demand.IsDelegation = !c.HasServiceLease(epoch), request.File.Index == resource.DelegationFileIndex
+	if request.Range == nil && !c.isFailingTry(cell, owner, request) {
 		for _, item := range request.Items[:request.ItemCount] {
 			demand.Locks |= 1 << item.Kind
 			// A read that may wait could be granted after a takeover. A read-only group has no waiter.
 			if !resource.PR.Covers(item.Mode) || request.File.Index == resource.SealFileIndex ||
-				current != readOnlyClaim && !m.Table.IsReadable(locktable.Address{Group: cell, File: request.File, Kind: item.Kind}) {
+				current != readOnlyClaim && !c.Table.IsReadable(locktable.Address{Group: cell, File: request.File, Kind: item.Kind}) {
 				demand.Writes |= 1 << item.Kind
 			}
 		}
 	}
-	return m.coverDemand(cell, current, &demand)
+	return c.coverDemand(cell, current, &demand)
 }
 
 // isFailingTry reports whether a request is a try-lock that changes nothing.
-func (m *Master) isFailingTry(cell arena.Cell, owner view.MemberID, request *peer.Acquisition) bool {
+func (c *Claims) isFailingTry(cell arena.Cell, owner view.MemberID, request *peer.Acquisition) bool {
 	first := request.Items[0]
-	return request.IsTry && m.Table.HasConflictingHolder(
-		locktable.Address{Group: cell, File: request.File, Kind: first.Kind}, m.Table.FindLock(cell, owner, first.LockID), first.Mode)
+	return request.IsTry && c.Table.HasConflictingHolder(
+		locktable.Address{Group: cell, File: request.File, Kind: first.Kind}, c.Table.FindLock(cell, owner, first.LockID), first.Mode)
 }
 
-func (m *Master) coverDemand(cell arena.Cell, current *claim, demand *intent.Demand) (isCovered bool) {
+func (c *Claims) coverDemand(cell arena.Cell, current *claim, demand *intent.Demand) (isCovered bool) {
 	if current.Covers(demand) {
 		return true
 	}
 	if current == readOnlyClaim {
-		current = m.findOrAddClaim(cell)
-		m.scheduleReadOnly(cell, 0)
+		current = c.findOrAddClaim(cell)
+		c.scheduleReadOnly(cell, 0)
 	}
-	if current.lackedLease = current.lackedLease || demand.NeedsEverything; current.Widen(demand, m.canWidenBySlots()) {
-		m.recordWidening()
-		m.requestClaim(cell, current, network.Immediate)
+	if current.lackedLease = current.lackedLease || demand.NeedsEverything; current.Widen(demand, c.canWidenBySlots()) {
+		c.recordWidening()
+		c.requestClaim(cell, current, network.Immediate)
 	}
 	return false
 }
 
 // coverReplays reports whether the claim lets the node tell requester, which may be a successor, that it masters a copy.
 // If not, it asks for a wider one. A replay cannot wait for a claim, since a later one could pass it.
-func (m *Master) coverReplays(cell arena.Cell, requester view.MemberID) bool {
-	current, predecessor := m.claims.byCopy[cell], m.FindPredecessor(requester)
-	if current == nil || predecessor == 0 || !m.mayReplayOutsideClaim(cell, predecessor) {
+func (c *Claims) coverReplays(cell arena.Cell, requester view.MemberID) bool {
+	current, predecessor := c.byCopy[cell], c.FindPredecessor(requester)
+	if current == nil || predecessor == 0 || !c.mayReplayOutsideClaim(cell, predecessor) {
 		return true
 	}
-	demand := intent.Demand{Intents: intent.FindIntents(&current.Confirmed, m.View, requester), NeedsEverything: true}
+	demand := intent.Demand{Intents: intent.FindIntents(&current.Confirmed, c.View, requester), NeedsEverything: true}
 	if current.token != 0 && !current.Covers(&demand) {
-		m.sendClaim(cell, current, network.Immediate) // the directory may have ignored it
+		c.sendClaim(cell, current, network.Immediate) // the directory may have ignored it
 	}
-	return m.coverDemand(cell, current, &demand)
+	return c.coverDemand(cell, current, &demand)
 }
 
 // mayReplayOutsideClaim reports whether a successor may add a lock to a copy that its predecessor did not have there, or be
 // in another domain.
-func (m *Master) mayReplayOutsideClaim(cell arena.Cell, predecessor view.MemberID) bool {
-	replaced := m.View.FindMember(predecessor)
-	successor := m.View.FindMember(replaced.Successor)
-	return m.isChild(cell) || successor != nil && intent.HashRack(successor) != intent.HashRack(replaced)
+func (c *Claims) mayReplayOutsideClaim(cell arena.Cell, predecessor view.MemberID) bool {
+	replaced := c.View.FindMember(predecessor)
+	successor := c.View.FindMember(replaced.Successor)
+	return c.host.isChild(cell) || successor != nil && intent.HashRack(successor) != intent.HashRack(replaced)
 }
 
-func (m *Master) requestClaim(cell arena.Cell, current *claim, timing network.Timing) {
-	m.allocateClaimToken(current)
-	m.sendClaim(cell, current, timing)
+func (c *Claims) requestClaim(cell arena.Cell, current *claim, timing network.Timing) {
+	c.allocateClaimToken(current)
+	c.sendClaim(cell, current, timing)
 }
 
-func (m *Master) allocateClaimToken(current *claim) {
-	current.token, current.requestedEpoch = m.AllocateToken(), 0
-	if m.View.Epoch >= m.ServiceEpoch {
-		current.requestedEpoch = m.View.Epoch
+func (c *Claims) allocateClaimToken(current *claim) {
+	current.token, current.requestedEpoch = c.AllocateToken(), 0
+	if c.View.Epoch >= c.ServiceEpoch {
+		current.requestedEpoch = c.View.Epoch
 	}
 }
 
 // sendClaim may send nothing. A claim that is too wide at the directory is safe, and an awaited one waits for credit.
-func (m *Master) sendClaim(cell arena.Cell, current *claim, timing network.Timing) {
-	reference := m.GetReference(m.GetCopy(cell))
+func (c *Claims) sendClaim(cell arena.Cell, current *claim, timing network.Timing) {
+	reference := c.GetReference(c.GetCopy(cell))
 	message := peer.Claim{
-		Reference: reference, Token: current.token, ShardEpoch: m.GetShard(reference.Hash).Epoch, Intents: current.Requested,
+		Reference: reference, Token: current.token, ShardEpoch: c.GetShard(reference.Hash).Epoch, Intents: current.Requested,
 		KeepsValues: current.requestsValues, IsAwaited: timing == network.Immediate,
 	}
-	if directory := m.GetDirectory(message.Hash); m.Network.HasCredit(directory, network.Notice) {
-		network.SendAs(m.Network, directory, network.Notice, timing, message)
+	if directory := c.GetDirectory(message.Hash); c.Network.HasCredit(directory, network.Notice) {
+		network.SendAs(c.Network, directory, network.Notice, timing, message)
 	} else if timing == network.Immediate && !current.isUnsent {
 		current.isUnsent = true
-		m.claims.unsent.Add(directory, network.Notice, cell)
+		c.unsent.Add(directory, network.Notice, cell)
 	}
 }
 
 // CanSendClaims reports whether SendClaims has work.
-func (m *Master) CanSendClaims() bool { return m.claims.unsent.CanResume() }
+func (c *Claims) CanSendClaims() bool { return c.unsent.CanResume() }
 
 // SendClaims sends the claims that have waited for credit, while the work budget lasts.
-func (m *Master) SendClaims() {
-	m.claims.unsent.Resume(func(cell arena.Cell) {
-		if current := m.claims.byCopy[cell]; current != nil && current.isUnsent {
+func (c *Claims) SendClaims() {
+	c.unsent.Resume(func(cell arena.Cell) {
+		if current := c.byCopy[cell]; current != nil && current.isUnsent {
 			if current.isUnsent = false; current.isAwaited() && current.token != 0 {
-				m.sendClaim(cell, current, network.Immediate)
+				c.sendClaim(cell, current, network.Immediate)
 			}
 		}
 	})
@@ -250,24 +273,24 @@ func (m *Master) SendClaims() {
 
 // repeatClaims sends the claims again that are awaited. A directory ignores one during a recovery.
 // A request that has only lacked the service lease does not wait for the directory once that is back.
-func (m *Master) repeatClaims() {
+func (c *Claims) repeatClaims() {
 	isRepeated := make(map[arena.Cell]bool)
-	for range m.claims.awaited.Len() {
-		cell := m.claims.awaited.Pop()
-		if current := m.claims.byCopy[cell]; current != nil && current.isAwaited() && !isRepeated[cell] {
+	for range c.awaited.Len() {
+		cell := c.awaited.Pop()
+		if current := c.byCopy[cell]; current != nil && current.isAwaited() && !isRepeated[cell] {
 			isRepeated[cell] = true
-			m.sendClaim(cell, current, network.Immediate)
-			if m.claims.awaited.Push(cell); current.lackedLease && m.HasServiceLease(current.confirmedEpoch) {
+			c.sendClaim(cell, current, network.Immediate)
+			if c.awaited.Push(cell); current.lackedLease && c.HasServiceLease(current.confirmedEpoch) {
 				current.lackedLease = false
-				m.wakeParked(&current.parked)
+				c.parked.wakeParked(&current.parked)
 			}
 		}
 	}
 }
 
-func (m *Master) handleClaimed(_ view.MemberID, message peer.Claimed) {
-	cell, groupCopy := m.findCopy(message.Reference)
-	current := m.claims.byCopy[cell]
+func (c *Claims) handleClaimed(_ view.MemberID, message peer.Claimed) {
+	cell, groupCopy := c.findCopy(message.Reference)
+	current := c.byCopy[cell]
 	if current == nil || current.token != message.Token {
 		return
 	}
@@ -275,7 +298,7 @@ func (m *Master) handleClaimed(_ view.MemberID, message peer.Claimed) {
 	if current.requestsValues {
 		groupCopy.flags |= keepsValues
 	}
-	if m.wakeParked(&current.parked); !intent.IsBounded(&current.Confirmed, intent.OfDomain) {
-		m.deleteClaim(cell)
+	if c.parked.wakeParked(&current.parked); !intent.IsBounded(&current.Confirmed, intent.OfDomain) {
+		c.deleteClaim(cell)
 	}
 }

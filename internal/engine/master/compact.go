@@ -140,7 +140,7 @@ func (m *Master) updateCompactSets() {
 		if state.awaited = slices.DeleteFunc(state.awaited, isDead); len(state.awaited) == 0 {
 			m.compact.finishedIDs = append(m.compact.finishedIDs, id)
 		} else {
-			m.wakeParked(&state.parked) // the last successor may get a seal
+			m.Parked.wakeParked(&state.parked) // the last successor may get a seal
 		}
 	}
 }
@@ -174,7 +174,7 @@ func (m *Master) FinishCompact() {
 	set.cells.Clear()
 	set.queues.Clear()
 	*m.Memory.HeapBytes -= transitionCost
-	m.wakeParked(&set.shared.parked)
+	m.Parked.wakeParked(&set.shared.parked)
 	delete(state.sets, id)
 	delete(state.idsByKey, set.key)
 	if state.finishedIDs = state.finishedIDs[1:]; len(state.sets) == 0 {

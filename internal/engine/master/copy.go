@@ -6,6 +6,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
@@ -58,12 +59,20 @@ func (c *Copy) IsPinned() bool { return c.flags&isPinned != 0 }
 
 // HasUniqueState reports whether a copy may have a value block or a seal, which a replay does not restore.
 func (m *Master) HasUniqueState(cell arena.Cell) bool {
-	groupCopy, pending := m.GetCopy(cell), m.claims.byCopy[cell]
+	groupCopy, pending := m.GetCopy(cell), m.Claims.byCopy[cell]
 	return groupCopy.CellCount > 0 && (groupCopy.flags&(keepsValues|isSealed) != 0 || pending != nil && pending.requestsValues)
 }
 
+// copyTable gives the master and each of its components the records of the copies and of their locks.
+type copyTable struct {
+	*node.Node
+	Table *locktable.Table
+}
+
 // GetCopy returns the record of a copy.
-func (m *Master) GetCopy(cell arena.Cell) *Copy { return arena.Get[Copy](m.Cells, cell, store.TagCopy) }
+func (t *copyTable) GetCopy(cell arena.Cell) *Copy {
+	return arena.Get[Copy](t.Cells, cell, store.TagCopy)
+}
 
 // SetPinned pins or unpins a group.
 func (m *Master) SetPinned(cell arena.Cell, mustPin bool) {
@@ -73,14 +82,14 @@ func (m *Master) SetPinned(cell arena.Cell, mustPin bool) {
 		groupCopy.flags |= isPinned
 	}
 	groupCopy.UsedAt = placement.ToShortTick(m.Now)
-	m.listIfIdle(cell, groupCopy)
+	m.Idle.listIfIdle(cell, groupCopy)
 }
 
 // findCopy returns the copy of a reference, in any state, or nil.
-func (m *Master) findCopy(reference peer.Reference) (arena.Cell, *Copy) {
-	for cell := m.Groups.GetFirst(reference.Hash); cell != 0; cell = m.Groups.GetNext(cell) {
-		if group := m.Groups.Get(cell); group.Hash == reference.Hash && group.Copy != 0 {
-			if groupCopy := m.GetCopy(group.Copy); groupCopy.generation.Load() == reference.Generation {
+func (t *copyTable) findCopy(reference peer.Reference) (arena.Cell, *Copy) {
+	for cell := t.Groups.GetFirst(reference.Hash); cell != 0; cell = t.Groups.GetNext(cell) {
+		if group := t.Groups.Get(cell); group.Hash == reference.Hash && group.Copy != 0 {
+			if groupCopy := t.GetCopy(group.Copy); groupCopy.generation.Load() == reference.Generation {
 				return group.Copy, groupCopy
 			}
 		}
@@ -89,16 +98,16 @@ func (m *Master) findCopy(reference peer.Reference) (arena.Cell, *Copy) {
 }
 
 // FindActiveCopy returns the copy of a reference if it is served, or nil.
-func (m *Master) FindActiveCopy(reference peer.Reference) (arena.Cell, *Copy) {
-	if cell, groupCopy := m.findCopy(reference); groupCopy != nil && groupCopy.State == Active {
+func (t *copyTable) FindActiveCopy(reference peer.Reference) (arena.Cell, *Copy) {
+	if cell, groupCopy := t.findCopy(reference); groupCopy != nil && groupCopy.State == Active {
 		return cell, groupCopy
 	}
 	return 0, nil
 }
 
 // GetReference returns the reference of a copy.
-func (m *Master) GetReference(groupCopy *Copy) peer.Reference {
-	return peer.Reference{Hash: m.Groups.Get(groupCopy.Group).Hash, Generation: groupCopy.generation.Load()}
+func (t *copyTable) GetReference(groupCopy *Copy) peer.Reference {
+	return peer.Reference{Hash: t.Groups.Get(groupCopy.Group).Hash, Generation: groupCopy.generation.Load()}
 }
 
 // CountBytes returns the memory of a copy with its key.
@@ -142,16 +151,16 @@ func (m *Master) detachCopy(cell arena.Cell) {
 		m.sendMigrationEnd(m.transitions[cell], false)
 	}
 	groupCopy.State = discarded
-	m.retrySilentWaitsOf(m.GetReference(groupCopy))
+	m.Parked.retrySilentWaitsOf(m.GetReference(groupCopy))
 	if partial := m.findPartial(cell); partial != nil {
-		m.wakeParked(&partial.parked)
+		m.Parked.wakeParked(&partial.parked)
 		m.expandCopy(cell)
 	}
 	m.endTransition(cell, MigrationAborted)
-	m.deleteSeal(cell, groupCopy)
+	m.Seals.deleteSeal(cell, groupCopy)
 	m.Delegator.deleteTerm(cell, groupCopy)
 	m.largeGroups.Remove(cell)
-	m.deleteClaim(cell)
+	m.Claims.deleteClaim(cell)
 	m.Memory.MasteredCells -= int(groupCopy.CellCount) + group.CountCells()
 	m.Counters.GroupCount--
 	group.Copy, groupCopy.Group = 0, 0
@@ -189,5 +198,5 @@ func (m *Master) chargeCopy(cell arena.Cell, groupCopy *Copy, previousLength int
 	if store.ToBytes(int(groupCopy.CellCount)+max(-change, 0)) >= m.Memory.Group {
 		m.updateStandby(cell, groupCopy)
 	}
-	m.listIfIdle(cell, groupCopy)
+	m.Idle.listIfIdle(cell, groupCopy)
 }

@@ -45,16 +45,13 @@ type term struct {
 	heapCells, lockCells int
 }
 
-// copyHost is what the Delegator needs of the master's copies and parked requests.
+// copyHost is what the Delegator needs of the master's copies.
 type copyHost interface {
 	GetCopy(cell arena.Cell) *Copy
 	GetReference(groupCopy *Copy) peer.Reference
 	FindActiveCopy(reference peer.Reference) (arena.Cell, *Copy)
 	IsPartial(cell arena.Cell) bool
-	isRedirected(cell arena.Cell, groupCopy *Copy, file resource.File) bool
 	chargeCopy(cell arena.Cell, groupCopy *Copy, previousLength int)
-	listParkedCopies() []arena.Cell
-	wakeParked(keys *[]parkedKey)
 }
 
 // Delegator is the part of a master that delegates resources and recalls them.
@@ -62,6 +59,8 @@ type Delegator struct {
 	*node.Node
 	table  *locktable.Table
 	copies copyHost
+	parked *ParkedRequests
+	seals  *Seals
 
 	terms     map[arena.Cell]*term // by copy
 	heapCells int
@@ -74,9 +73,9 @@ type Delegator struct {
 	resources peer.DelegatedResources
 }
 
-func newDelegator(host *node.Node, table *locktable.Table, copies copyHost) Delegator {
+func newDelegator(host *node.Node, table *locktable.Table, copies copyHost, parked *ParkedRequests, seals *Seals) Delegator {
 	return Delegator{
-		Node: host, table: table, copies: copies,
+		Node: host, table: table, copies: copies, parked: parked, seals: seals,
 		terms: make(map[arena.Cell]*term), endings: network.NewWaitQueue[ending](host.Network),
 	}
 }
@@ -191,7 +190,7 @@ func (d *Delegator) removeDelegate(cell arena.Cell, groupCopy *Copy, lock *lockt
 	current := d.terms[cell]
 	d.Cells.AddWork(current.CountResources())
 	if current.lacksRegistrationMemory = false; current.RemoveDelegate(current.FindDelegate(lock.Owner, lock.ID)) {
-		d.copies.wakeParked(&current.parked)
+		d.parked.wakeParked(&current.parked)
 	}
 	if d.chargeTerm(current); current.CountDelegates() == 0 {
 		d.deleteTerm(cell, groupCopy)
@@ -200,7 +199,7 @@ func (d *Delegator) removeDelegate(cell arena.Cell, groupCopy *Copy, lock *lockt
 
 func (d *Delegator) deleteTerm(cell arena.Cell, groupCopy *Copy) {
 	if current := d.findTerm(cell, groupCopy); current != nil {
-		d.copies.wakeParked(&current.parked)
+		d.parked.wakeParked(&current.parked)
 		d.reserveTermCells(current, 0, 0)
 		delete(d.terms, cell)
 		groupCopy.flags &^= hasTerm
@@ -210,7 +209,7 @@ func (d *Delegator) deleteTerm(cell arena.Cell, groupCopy *Copy) {
 func (d *Delegator) handleDelegationRequest(sender view.MemberID, message peer.DelegationRequest) {
 	cell, groupCopy := d.copies.FindActiveCopy(message.Reference)
 	current := d.terms[cell]
-	if current == nil || message.File.Index >= resource.MaxFileCount || d.copies.isRedirected(cell, groupCopy, message.File) {
+	if current == nil || message.File.Index >= resource.MaxFileCount || d.seals.isRedirected(cell, groupCopy, message.File) {
 		return
 	}
 	previousLength := d.Cells.Len()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
@@ -22,51 +23,60 @@ type unusedCopy struct {
 	createdAt placement.ShortTick
 }
 
-// RunHousekeeping does the master's timed work.
-func (m *Master) RunHousekeeping() {
-	m.checkMigrations()
-	m.repeatClaims()
-	m.runReadOnlyAttempts()
-	m.startBackupScanIfDue()
-	m.largeGroups.RunHousekeeping()
-	m.reservations.RunHousekeeping()
-	for m.unused.Len() > 0 && m.GetElapsed(m.unused.GetFirst().createdAt) > firstUseTimeout {
-		if cell := m.unused.Pop().cell; m.Cells.HasTag(cell, store.TagCopy) {
-			m.listIfIdle(cell, m.GetCopy(cell))
+// idleHost is what IdleCopies needs of the master.
+type idleHost interface {
+	IsStable(cell arena.Cell) bool
+	deleteCopy(cell arena.Cell)
+}
+
+// IdleCopies is the part of a master that evicts empty groups.
+type IdleCopies struct {
+	copyTable
+	host idleHost
+
+	cache  node.IdleCache
+	unused container.Queue[unusedCopy]
+}
+
+// listUnused lets the new copies be evicted that have had no use within firstUseTimeout.
+func (i *IdleCopies) listUnused() {
+	for i.unused.Len() > 0 && i.GetElapsed(i.unused.GetFirst().createdAt) > firstUseTimeout {
+		if cell := i.unused.Pop().cell; i.Cells.HasTag(cell, store.TagCopy) {
+			i.listIfIdle(cell, i.GetCopy(cell))
 		}
 	}
 }
 
-func (m *Master) listIfIdle(cell arena.Cell, groupCopy *Copy) {
+func (i *IdleCopies) listIfIdle(cell arena.Cell, groupCopy *Copy) {
 	if groupCopy.CellCount == 0 && groupCopy.flags&(isListedAsIdle|isPinned) == 0 && groupCopy.State == Active {
 		groupCopy.flags |= isListedAsIdle
-		m.idle.Add(cell, m.Groups.Get(groupCopy.Group).CountCells())
+		i.cache.Add(cell, i.Groups.Get(groupCopy.Group).CountCells())
 	}
 }
 
 // HasExcessIdleState reports whether memory that only saves lookups is about to be freed.
-func (m *Master) HasExcessIdleState() bool { return m.idle.MustShrink() }
+func (i *IdleCopies) HasExcessIdleState() bool { return i.cache.MustShrink() }
 
 // CanEvict reports whether Evict has work.
-func (m *Master) CanEvict() bool { return m.idle.CanEvict() }
+func (i *IdleCopies) CanEvict() bool { return i.cache.CanEvict() }
 
 // Evict drops empty groups while the work budget lasts.
-func (m *Master) Evict() { m.idle.Evict(m.evictCopy) }
+func (i *IdleCopies) Evict() { i.cache.Evict(i.evictCopy) }
 
-func (m *Master) evictCopy(cell arena.Cell, isForced bool) {
-	if !m.Cells.HasTag(cell, store.TagCopy) || m.GetCopy(cell).flags&isListedAsIdle == 0 {
+func (i *IdleCopies) evictCopy(cell arena.Cell, isForced bool) {
+	if !i.Cells.HasTag(cell, store.TagCopy) || i.GetCopy(cell).flags&isListedAsIdle == 0 {
 		return
 	}
-	groupCopy := m.GetCopy(cell)
+	groupCopy := i.GetCopy(cell)
 	groupCopy.flags &^= isListedAsIdle
 	switch {
-	case groupCopy.CellCount != 0 || groupCopy.IsPinned() || !m.IsStable(cell):
-	case !isForced && m.GetElapsed(groupCopy.UsedAt) <= node.IdleTimeout:
-		m.listIfIdle(cell, groupCopy)
+	case groupCopy.CellCount != 0 || groupCopy.IsPinned() || !i.host.IsStable(cell):
+	case !isForced && i.GetElapsed(groupCopy.UsedAt) <= node.IdleTimeout:
+		i.listIfIdle(cell, groupCopy)
 	default:
 		// The message takes less memory than the records did, so it needs no credit.
-		reference := m.GetReference(groupCopy)
-		m.deleteCopy(cell)
-		network.Send(m.Network, m.GetDirectory(reference.Hash), peer.Remove{Reference: reference})
+		reference := i.GetReference(groupCopy)
+		i.host.deleteCopy(cell)
+		network.Send(i.Network, i.GetDirectory(reference.Hash), peer.Remove{Reference: reference})
 	}
 }

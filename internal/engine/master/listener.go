@@ -46,8 +46,8 @@ func (l *tableListener) HandleBlocking(lock *locktable.Lock, mode resource.Mode,
 }
 
 // GetAddress returns the name of a lock in messages to its node.
-func (m *Master) GetAddress(lock *locktable.Lock) peer.LockAddress {
-	return peer.LockAddress{Reference: m.GetReference(m.GetCopy(m.Table.GetGroup(lock))), LockID: lock.ID}
+func (t *copyTable) GetAddress(lock *locktable.Lock) peer.LockAddress {
+	return peer.LockAddress{Reference: t.GetReference(t.GetCopy(t.Table.GetGroup(lock))), LockID: lock.ID}
 }
 
 // CanResumeQueues reports whether ResumeQueues has work.

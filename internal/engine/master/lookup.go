@@ -32,7 +32,7 @@ func (m *Master) handleCreate(directory view.MemberID, message peer.Create) {
 	cell := m.createCopy(reference, message.Key, Active)
 	m.handleForward(directory, peer.Forward{Lookup: message.Lookup, Generation: message.Generation})
 	if m.GetCopy(cell).CellCount == 0 {
-		m.unused.Push(unusedCopy{cell, placement.ToShortTick(m.Now)})
+		m.Idle.unused.Push(unusedCopy{cell, placement.ToShortTick(m.Now)})
 	}
 }
 
@@ -44,7 +44,7 @@ func (m *Master) handleForward(directory view.MemberID, message peer.Forward) {
 	reference := peer.Reference{Hash: message.Hash, Generation: message.Generation}
 	cell, groupCopy := m.FindActiveCopy(reference)
 	if groupCopy == nil || !m.EarlyUsers.accept(&message) || m.lacksUser(cell, message.Requester) || !m.Network.HasCredit(message.Requester, network.Reply) ||
-		len(m.Network.Replaced) > 0 && !m.coverReplays(cell, message.Requester) {
+		len(m.Network.Replaced) > 0 && !m.Claims.coverReplays(cell, message.Requester) {
 		m.bounceLookup(directory, message.LookupID)
 		return
 	}
@@ -55,15 +55,15 @@ func (m *Master) handleForward(directory view.MemberID, message peer.Forward) {
 	located := peer.Located{
 		Reference: reference, Token: message.Token, Directory: directory, HasAcquisition: hasAcquisition,
 	}
-	m.dropParkedLookup(&message.LookupID, reference)
+	m.Parked.dropParkedLookup(&message.LookupID, reference)
 	network.Send(m.Network, message.Requester, located)
 	if hasAcquisition && usesValues {
-		m.markValues(groupCopy) // as the directory has noted
+		m.Claims.markValues(groupCopy) // as the directory has noted
 	}
 	if hasAcquisition && message.Acquisition.ItemCount > 0 {
 		request := peer.Acquire{Reference: reference, Acquisition: message.Acquisition}
 		m.receiveAcquisition(cell, groupCopy, message.Requester, &request)
-		m.recordParkedLookup(&message.LookupID, getFirstAddress(&request))
+		m.Parked.recordParkedLookup(&message.LookupID, getFirstAddress(&request))
 	}
 }
 

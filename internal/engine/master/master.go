@@ -51,40 +51,33 @@ type Counters struct {
 	OutgoingCount, OutgoingCells int
 }
 
-// Master is the master role of one node.
+// Master is the master role of one node. It decides requests, and moves and rebuilds copies. Its components have the other jobs.
 type Master struct {
-	*node.Node
-	Table    *locktable.Table
+	copyTable
 	Counters Counters
 	// Policy may be nil.
 	Policy Policy
 	// IsHandingOver is set once the daemon is about to restart. The node then accepts no migration, and
 	// declines new groups.
 	IsHandingOver bool
-	// HasNewValues is set when a group may have got its first value block. The handover clears it.
-	HasNewValues bool
 
+	Parked     ParkedRequests
+	Seals      Seals
 	Delegator  Delegator
+	Backups    ValueBackups
+	Purger     Purger
+	Idle       IdleCopies
+	Doubts     Doubts
 	EarlyUsers EarlyUsers
+	Claims     Claims
 
-	idle   node.IdleCache
-	unused container.Queue[unusedCopy]
-	seals  map[arena.Cell]resource.Filter // by copy
-	parked parkedState
 	// transitions holds the migration or rebuild of each copy that has one.
 	transitions  map[arena.Cell]*transition
 	accepted     []*transition // the migrations that wait for canFreeze
-	purge        purgeState
-	claims       claimTable
-	superseded   supersededState
 	partialCount int
 	compact      compactState
 	largeGroups  *standby.Groups
 	reservations *standby.Reservations
-
-	backupScan      backupScan
-	revocationWaits []*revocationWait
-	exported        []*transition // the migrations that wait for canEndTransfer
 
 	// These hold the work that waits for credit or for a later step.
 	queues    network.WaitQueue[arena.Cell]
@@ -93,7 +86,6 @@ type Master struct {
 
 	entryWriter peer.EntryWriter
 	entry       peer.Entry
-	cachedDepth cachedDepth
 	// adoptedLocks holds the locks of one Replay until they are announced.
 	adoptedLocks []arena.Cell
 }
@@ -101,30 +93,28 @@ type Master struct {
 // New returns the master of host, and registers its message handlers there.
 func New(host *node.Node) (*Master, error) {
 	m := &Master{
-		Node:         host,
-		EarlyUsers:   EarlyUsers{node: host},
-		idle:         host.NewIdleCache(),
 		largeGroups:  standby.NewGroups(host),
 		reservations: standby.NewReservations(host),
-		unused:       container.NewQueue[unusedCopy](host.Memory.HeapBytes),
-		seals:        make(map[arena.Cell]resource.Filter),
-		parked:       newParkedState(host.Network),
 		transitions:  make(map[arena.Cell]*transition),
 		queues:       network.NewWaitQueue[arena.Cell](host.Network),
 		transfers:    network.NewWaitQueue[*transition](host.Network),
 		discards:     network.NewWaitQueue[*discard](host.Network),
 	}
-	for level := range m.claims.policy.readOnlyAttempts {
-		m.claims.policy.readOnlyAttempts[level] = container.NewQueue[readOnlyAttempt](host.Memory.HeapBytes)
-	}
-	m.claims.unsent = network.NewWaitQueue[arena.Cell](host.Network)
-	m.claims.byCopy, m.claims.awaited = make(map[arena.Cell]*claim), container.NewQueue[arena.Cell](host.Memory.HeapBytes)
-	m.superseded = supersededState{doubts: make(map[int]doubt)}
 	table, err := locktable.New(host.Cells, (*tableListener)(m))
 	if err != nil {
 		return nil, err
 	}
-	m.Table, m.Delegator = table, newDelegator(host, table, m)
+	copies := copyTable{host, table}
+	m.copyTable = copies
+	m.Parked = newParkedRequests(copies, m, &m.Seals)
+	m.Seals = Seals{copyTable: copies, host: m, parked: &m.Parked, delegator: &m.Delegator, filters: make(map[arena.Cell]resource.Filter)}
+	m.Delegator = newDelegator(host, table, m, &m.Parked, &m.Seals)
+	m.Backups = ValueBackups{copyTable: copies, host: m, parked: &m.Parked, transitions: m.transitions}
+	m.Purger = Purger{copyTable: copies, host: m, parked: &m.Parked}
+	m.Idle = IdleCopies{copyTable: copies, host: m, cache: host.NewIdleCache(), unused: container.NewQueue[unusedCopy](host.Memory.HeapBytes)}
+	m.Doubts = Doubts{Node: host, byShard: make(map[int]doubt)}
+	m.EarlyUsers = EarlyUsers{node: host}
+	m.Claims.initialize(copies, m, &m.Parked, &m.Counters)
 	m.registerHandlers(&host.Router)
 	return m, nil
 }
@@ -145,7 +135,7 @@ func (m *Master) registerHandlers(router *peer.Router) {
 	peer.Handle(router, m.handleReject)
 	peer.Handle(router, m.handleEntries)
 	peer.Handle(router, m.handleSealCopy)
-	peer.Handle(router, m.handleSavedSeal)
+	peer.Handle(router, m.Seals.handleSavedSeal)
 	peer.Handle(router, m.handleTransferEnd)
 	peer.Handle(router, m.handleCommitResult)
 	peer.Handle(router, m.handleMigrationEnd)
@@ -154,8 +144,19 @@ func (m *Master) registerHandlers(router *peer.Router) {
 	peer.Handle(router, m.handleExpediteRebuild)
 	peer.Handle(router, m.handleKeyRequest)
 	peer.Handle(router, m.handleCollectEnd)
-	peer.Handle(router, m.handleClaimed)
+	peer.Handle(router, m.Claims.handleClaimed)
 	peer.Handle(router, m.handleSuperseded)
+}
+
+// RunHousekeeping does the master's timed work.
+func (m *Master) RunHousekeeping() {
+	m.checkMigrations()
+	m.Claims.repeatClaims()
+	m.Claims.runReadOnlyAttempts()
+	m.Backups.startBackupScanIfDue()
+	m.largeGroups.RunHousekeeping()
+	m.reservations.RunHousekeeping()
+	m.Idle.listUnused()
 }
 
 // Close unmaps the indexes.

@@ -52,60 +52,60 @@ type narrowingPolicy struct {
 }
 
 // TakeServiceLeaseDemand reports whether a request since the last call has been in a group whose claim may bound other nodes.
-func (m *Master) TakeServiceLeaseDemand() bool {
-	isNeeded := m.claims.policy.needsServiceLease
-	m.claims.policy.needsServiceLease = false
+func (c *Claims) TakeServiceLeaseDemand() bool {
+	isNeeded := c.policy.needsServiceLease
+	c.policy.needsServiceLease = false
 	return isNeeded
 }
 
 // boundsOtherNodes reports whether other users are likely to be silent together with the node.
-func (m *Master) boundsOtherNodes() bool { return m.HasRack || m.View.Workers.Len() > 0 }
+func (c *Claims) boundsOtherNodes() bool { return c.HasRack || c.View.Workers.Len() > 0 }
 
-func (m *Master) hasScanBudget() bool {
-	return m.claims.policy.scanBudgetTime < m.Now+narrowingInterval || m.ClaimsEagerly
+func (c *Claims) hasScanBudget() bool {
+	return c.policy.scanBudgetTime < c.Now+narrowingInterval || c.ClaimsEagerly
 }
 
-func (m *Master) canWidenBySlots() bool {
-	return m.claims.policy.wideningBudgetTime < m.Now+narrowingInterval
+func (c *Claims) canWidenBySlots() bool {
+	return c.policy.wideningBudgetTime < c.Now+narrowingInterval
 }
 
-func (m *Master) recordWidening() {
-	if policy := &m.claims.policy; m.canWidenBySlots() {
-		policy.wideningBudgetTime = max(policy.wideningBudgetTime, m.Now) + narrowingInterval/maxWideningCount
+func (c *Claims) recordWidening() {
+	if policy := &c.policy; c.canWidenBySlots() {
+		policy.wideningBudgetTime = max(policy.wideningBudgetTime, c.Now) + narrowingInterval/maxWideningCount
 	}
 }
 
-func (m *Master) findOrAddCounter(cell arena.Cell) *requestCounter {
-	counter := &m.claims.policy.counters[cell%requestCounterCount]
+func (c *Claims) findOrAddCounter(cell arena.Cell) *requestCounter {
+	counter := &c.policy.counters[cell%requestCounterCount]
 	if counter.cell != cell {
-		past := placement.ToShortTick(m.Now - 2*slowNarrowingInterval)
+		past := placement.ToShortTick(c.Now - 2*slowNarrowingInterval)
 		*counter = requestCounter{cell: cell, narrowedAt: [...]placement.ShortTick{past, past, past}, writtenAt: past}
 	}
 	return counter
 }
 
 // observeRequest may narrow the claim of a copy ahead of a request. Unless boundsOtherNodes holds, owner must be another node.
-func (m *Master) observeRequest(cell arena.Cell, groupCopy *Copy, owner view.MemberID, request *peer.Acquisition) {
+func (c *Claims) observeRequest(cell arena.Cell, groupCopy *Copy, owner view.MemberID, request *peer.Acquisition) {
 	var hasRead, hasWrite bool
 	for _, item := range request.Items[:request.ItemCount] {
 		isRead := resource.PR.Covers(item.Mode)
 		hasRead, hasWrite = hasRead || isRead, hasWrite || !isRead
 	}
-	if !m.boundsOtherNodes() {
-		if (hasRead || m.ClaimsEagerly) && m.Groups.Get(groupCopy.Group).Location != 0 {
-			m.countRequest(cell, groupCopy, true, false)
+	if !c.boundsOtherNodes() {
+		if (hasRead || c.ClaimsEagerly) && c.Groups.Get(groupCopy.Group).Location != 0 {
+			c.countRequest(cell, groupCopy, true, false)
 		}
 		return
 	}
-	m.claims.policy.needsServiceLease = true
-	m.observeReadOnly(cell, groupCopy, hasWrite && !m.isFailingTry(cell, owner, request))
-	if owner != m.Self && m.claims.byCopy[cell] != readOnlyClaim {
-		m.countRequest(cell, groupCopy, hasRead || m.ClaimsEagerly, m.HasRack && (hasWrite || m.ClaimsEagerly) && !m.IsInOwnRack(owner))
+	c.policy.needsServiceLease = true
+	c.observeReadOnly(cell, groupCopy, hasWrite && !c.isFailingTry(cell, owner, request))
+	if owner != c.Self && c.byCopy[cell] != readOnlyClaim {
+		c.countRequest(cell, groupCopy, hasRead || c.ClaimsEagerly, c.HasRack && (hasWrite || c.ClaimsEagerly) && !c.IsInOwnRack(owner))
 	}
 }
 
-func (m *Master) countRequest(cell arena.Cell, groupCopy *Copy, isRead, isOutsideWrite bool) {
-	counter := m.findOrAddCounter(cell)
+func (c *Claims) countRequest(cell arena.Cell, groupCopy *Copy, isRead, isOutsideWrite bool) {
+	counter := c.findOrAddCounter(cell)
 	if isRead {
 		counter.readCount = min(counter.readCount+1, minRequestCount)
 	}
@@ -114,18 +114,18 @@ func (m *Master) countRequest(cell arena.Cell, groupCopy *Copy, isRead, isOutsid
 	}
 	var due intent.Set
 	addIfDue := func(candidate peer.Intent, count uint8, interval time.Duration) {
-		if count >= minRequestCount && m.GetElapsed(counter.narrowedAt[candidate]) > interval || m.ClaimsEagerly && count > 0 {
+		if count >= minRequestCount && c.GetElapsed(counter.narrowedAt[candidate]) > interval || c.ClaimsEagerly && count > 0 {
 			due |= 1 << candidate
 		}
 	}
-	if m.HasRack || m.Groups.Get(groupCopy.Group).Location != 0 {
+	if c.HasRack || c.Groups.Get(groupCopy.Group).Location != 0 {
 		addIfDue(peer.DomainWrites, counter.readCount, narrowingInterval)
 	}
-	if m.boundsOtherNodes() {
+	if c.boundsOtherNodes() {
 		addIfDue(peer.AnyWrites, counter.readCount, slowNarrowingInterval)
 		addIfDue(peer.DomainLocks, counter.writeCount, slowNarrowingInterval)
 	}
-	if due == 0 || !m.hasScanBudget() || groupCopy.CellCount >= smallGroupCells && !m.Cells.HasWorkBudget() {
+	if due == 0 || !c.hasScanBudget() || groupCopy.CellCount >= smallGroupCells && !c.Cells.HasWorkBudget() {
 		return
 	}
 	if due.Has(peer.DomainLocks) {
@@ -136,29 +136,29 @@ func (m *Master) countRequest(cell arena.Cell, groupCopy *Copy, isRead, isOutsid
 	}
 	for attempted := range peer.IntentCount {
 		if due.Has(attempted) {
-			counter.narrowedAt[attempted] = placement.ToShortTick(m.Now)
+			counter.narrowedAt[attempted] = placement.ToShortTick(c.Now)
 		}
 	}
-	m.narrowClaim(cell, groupCopy, due)
+	c.narrowClaim(cell, groupCopy, due)
 }
 
 // hasClaimMemory lets a cluster with racks or workers keep its claims for as long as it admits locks.
-func (m *Master) hasClaimMemory() bool {
-	return !m.Memory.IsUnderPressure() || m.boundsOtherNodes() && m.Memory.CanAllocate(store.CountHeapCells(claimCost), m.Memory.Admission)
+func (c *Claims) hasClaimMemory() bool {
+	return !c.Memory.IsUnderPressure() || c.boundsOtherNodes() && c.Memory.CanAllocate(store.CountHeapCells(claimCost), c.Memory.Admission)
 }
 
 // canNarrow takes the epoch in which the copy is known not to have been taken over.
-func (m *Master) canNarrow(cell arena.Cell, epoch uint32) bool {
-	mayReplayOutside := func(predecessor view.MemberID) bool { return m.mayReplayOutsideClaim(cell, predecessor) }
-	return m.HasServiceLease(epoch) && m.IsStable(cell) && m.hasClaimMemory() &&
-		m.FindPredecessor(m.Self) == 0 && // a replay cannot wait for a claim
-		(!m.boundsOtherNodes() || !slices.ContainsFunc(m.Network.Replaced, mayReplayOutside))
+func (c *Claims) canNarrow(cell arena.Cell, epoch uint32) bool {
+	mayReplayOutside := func(predecessor view.MemberID) bool { return c.mayReplayOutsideClaim(cell, predecessor) }
+	return c.HasServiceLease(epoch) && c.host.IsStable(cell) && c.hasClaimMemory() &&
+		c.FindPredecessor(c.Self) == 0 && // a replay cannot wait for a claim
+		(!c.boundsOtherNodes() || !slices.ContainsFunc(c.Network.Replaced, mayReplayOutside))
 }
 
 // findWrittenSlots returns the slots that an intent of writes must keep.
-func (m *Master) findWrittenSlots(cell arena.Cell, groupCopy *Copy) (written peer.Slots) {
+func (c *Claims) findWrittenSlots(cell arena.Cell, groupCopy *Copy) (written peer.Slots) {
 	if groupCopy.CellCount != 0 {
-		written = m.Table.FindReadableSlots(cell, m.GetIndexLimit(m.Groups.Get(groupCopy.Group)))
+		written = c.Table.FindReadableSlots(cell, c.GetIndexLimit(c.Groups.Get(groupCopy.Group)))
 		written.Invert()
 	}
 	if groupCopy.flags&isSealed != 0 {
@@ -168,21 +168,21 @@ func (m *Master) findWrittenSlots(cell arena.Cell, groupCopy *Copy) (written pee
 }
 
 // narrowClaim takes effect at once, and tells the directory lazily.
-func (m *Master) narrowClaim(cell arena.Cell, groupCopy *Copy, due intent.Set) {
-	current := m.claims.byCopy[cell]
+func (c *Claims) narrowClaim(cell arena.Cell, groupCopy *Copy, due intent.Set) {
+	current := c.byCopy[cell]
 	switch {
-	case !m.canNarrow(cell, m.View.Epoch):
+	case !c.canNarrow(cell, c.View.Epoch):
 		return
 	case current == nil:
 	case current.isAwaited():
 		return
-	case current.token != 0 || current.confirmedEpoch < m.GetShard(m.GetReference(groupCopy).Hash).Epoch:
-		m.requestClaim(cell, current, network.Immediate) // the directory has ignored the claim, or is a new one
+	case current.token != 0 || current.confirmedEpoch < c.GetShard(c.GetReference(groupCopy).Hash).Epoch:
+		c.requestClaim(cell, current, network.Immediate) // the directory has ignored the claim, or is a new one
 		return
 	default:
 		for candidate := range peer.IntentCount {
 			slots := current.Confirmed.Slots[candidate]
-			if slots == (peer.Slots{}) || candidate != peer.DomainWrites && slots != peer.AllSlots() && !m.ClaimsEagerly {
+			if slots == (peer.Slots{}) || candidate != peer.DomainWrites && slots != peer.AllSlots() && !c.ClaimsEagerly {
 				due &^= 1 << candidate
 			}
 		}
@@ -191,23 +191,23 @@ func (m *Master) narrowClaim(cell arena.Cell, groupCopy *Copy, due intent.Set) {
 		due &^= 1 << peer.DomainLocks
 	}
 	if due != 0 {
-		policy := &m.claims.policy
-		policy.scanBudgetTime = max(policy.scanBudgetTime, m.Now) + narrowingInterval/maxNarrowingCount
-		m.narrowIntents(cell, groupCopy, due)
+		policy := &c.policy
+		policy.scanBudgetTime = max(policy.scanBudgetTime, c.Now) + narrowingInterval/maxNarrowingCount
+		c.narrowIntents(cell, groupCopy, due)
 	}
 }
 
-func (m *Master) narrowIntents(cell arena.Cell, groupCopy *Copy, due intent.Set) {
-	current, hasChanged := m.findOrAddClaim(cell), false
+func (c *Claims) narrowIntents(cell arena.Cell, groupCopy *Copy, due intent.Set) {
+	current, hasChanged := c.findOrAddClaim(cell), false
 	if due&^(1<<peer.DomainLocks) != 0 {
-		written := m.findWrittenSlots(cell, groupCopy)
+		written := c.findWrittenSlots(cell, groupCopy)
 		for _, narrowed := range [...]peer.Intent{peer.DomainWrites, peer.AnyWrites} {
 			hasChanged = due.Has(narrowed) && current.Narrow(narrowed, &written) || hasChanged
 		}
 	}
 	if due.Has(peer.DomainLocks) {
-		used := m.Table.FindUsedSlots(cell, m.GetIndexLimit(m.Groups.Get(groupCopy.Group)), func(owner view.MemberID) bool {
-			return intent.FindIntents(&current.Confirmed, m.View, owner) == intent.OfDomain
+		used := c.Table.FindUsedSlots(cell, c.GetIndexLimit(c.Groups.Get(groupCopy.Group)), func(owner view.MemberID) bool {
+			return intent.FindIntents(&current.Confirmed, c.View, owner) == intent.OfDomain
 		})
 		if groupCopy.flags&isSealed != 0 {
 			used.Add(resource.SealFileIndex, resource.Meta)
@@ -215,17 +215,17 @@ func (m *Master) narrowIntents(cell arena.Cell, groupCopy *Copy, due intent.Set)
 		hasChanged = current.Narrow(peer.DomainLocks, &used) || hasChanged
 	}
 	if hasChanged {
-		m.allocateClaimToken(current)
-		m.sendNarrowClaim(cell, current)
+		c.allocateClaimToken(current)
+		c.sendNarrowClaim(cell, current)
 	} else if !intent.IsBounded(&current.Confirmed, intent.OfDomain) {
-		m.deleteClaim(cell)
+		c.deleteClaim(cell)
 	}
 }
 
-func (m *Master) sendNarrowClaim(cell arena.Cell, current *claim) {
-	if reference := m.GetReference(m.GetCopy(cell)); !m.ClaimsEagerly {
-		m.sendClaim(cell, current, network.Lazy)
-	} else if m.Network.HasCredit(m.GetDirectory(reference.Hash), network.Notice) {
-		m.sendClaim(cell, current, network.Immediate)
+func (c *Claims) sendNarrowClaim(cell arena.Cell, current *claim) {
+	if reference := c.GetReference(c.GetCopy(cell)); !c.ClaimsEagerly {
+		c.sendClaim(cell, current, network.Lazy)
+	} else if c.Network.HasCredit(c.GetDirectory(reference.Hash), network.Notice) {
+		c.sendClaim(cell, current, network.Immediate)
 	}
 }

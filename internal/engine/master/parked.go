@@ -70,7 +70,20 @@ type parkedList struct {
 	isWaiting bool
 }
 
-type parkedState struct {
+// parkingHost is what ParkedRequests needs of the master.
+type parkingHost interface {
+	findServedCopy(sender view.MemberID, reference peer.Reference) (arena.Cell, *Copy)
+	canAdmit(owner view.MemberID, acquisition *peer.Acquisition, cellCount int) bool
+	acquire(cell arena.Cell, groupCopy *Copy, owner view.MemberID, message *peer.Acquire, parked *parkedRequest) waitCondition
+	sendAnswer(owner view.MemberID, answer *peer.Answer)
+}
+
+// ParkedRequests is the part of a master that keeps the requests that it cannot decide yet.
+type ParkedRequests struct {
+	copyTable
+	host  parkingHost
+	seals *Seals
+
 	lists    map[parkedKey]*parkedList
 	byLock   map[parkedLock]*parkedRequest
 	byLookup map[parkedLookup]*parkedRequest
@@ -81,12 +94,13 @@ type parkedState struct {
 	forPurge []parkedKey
 }
 
-func newParkedState(links *network.Network) parkedState {
-	return parkedState{
+func newParkedRequests(copies copyTable, host parkingHost, seals *Seals) ParkedRequests {
+	return ParkedRequests{
+		copyTable: copies, host: host, seals: seals,
 		lists:    make(map[parkedKey]*parkedList),
 		byLock:   make(map[parkedLock]*parkedRequest),
 		byLookup: make(map[parkedLookup]*parkedRequest),
-		waiting:  network.NewWaitQueue[parkedKey](links),
+		waiting:  network.NewWaitQueue[parkedKey](copies.Network),
 	}
 }
 
@@ -96,185 +110,185 @@ func (p *parkedRequest) getLock(index uint8) parkedLock {
 
 // findParkedPredecessors reports whether a request must join the list of key. A request that would be
 // redirected gets the key of the requests for the seal, without which its node would only send it again.
-func (m *Master) findParkedPredecessors(cell arena.Cell, message *peer.Acquire, key *parkedKey) bool {
-	hasRequests := func(key parkedKey) bool { return m.parked.lists[key] != nil && m.parked.lists[key].Len() > 0 }
+func (p *ParkedRequests) findParkedPredecessors(cell arena.Cell, message *peer.Acquire, key *parkedKey) bool {
+	hasRequests := func(key parkedKey) bool { return p.lists[key] != nil && p.lists[key].Len() > 0 }
 	sealKey := parkedKey{Reference: key.Reference, fileIndex: resource.SealFileIndex}
-	if hasRequests(sealKey) && !message.HasSeal && m.isRedirected(cell, m.GetCopy(cell), message.File) {
+	if hasRequests(sealKey) && !message.HasSeal && p.seals.isRedirected(cell, p.GetCopy(cell), message.File) {
 		*key = sealKey
 	}
 	return hasRequests(*key)
 }
 
 // park keeps a request until its wait condition has ended and the requests before it are answered, or refuses it.
-func (m *Master) park(key parkedKey, owner view.MemberID, message *peer.Acquire, cause waitCondition) {
-	if !m.canPark(owner, message) {
-		m.refuseUnparked(key, owner, message)
+func (p *ParkedRequests) park(key parkedKey, owner view.MemberID, message *peer.Acquire, cause waitCondition) {
+	if !p.canPark(owner, message) {
+		p.refuseUnparked(key, owner, message)
 		return
 	}
-	m.Cells.ReserveHeap(parkedCells)
-	m.Network.Acknowledge(owner)
-	request := &parkedRequest{owner: owner, message: *message, key: key, parkedAt: m.Now}
+	p.Cells.ReserveHeap(parkedCells)
+	p.Network.Acknowledge(owner)
+	request := &parkedRequest{owner: owner, message: *message, key: key, parkedAt: p.Now}
 	request.message.File.Leaf = slices.Clone(message.File.Leaf)
 	for index := range message.ItemCount {
-		m.parked.byLock[request.getLock(index)] = request
+		p.byLock[request.getLock(index)] = request
 	}
-	m.appendParked(request, cause)
+	p.appendParked(request, cause)
 }
 
-func (m *Master) appendParked(request *parkedRequest, cause waitCondition) {
+func (p *ParkedRequests) appendParked(request *parkedRequest, cause waitCondition) {
 	key := request.key
 	if cause.isSilent {
-		key.silentID = m.AllocateToken()
+		key.silentID = p.AllocateToken()
 	}
-	if m.parked.lists[key] == nil {
-		m.parked.lists[key] = new(parkedList)
-		m.Cells.ReserveHeap(parkedListCells)
-		m.awaitCondition(key, cause)
+	if p.lists[key] == nil {
+		p.lists[key] = new(parkedList)
+		p.Cells.ReserveHeap(parkedListCells)
+		p.awaitCondition(key, cause)
 	}
-	request.key, request.element = key, m.parked.lists[key].PushBack(request)
+	request.key, request.element = key, p.lists[key].PushBack(request)
 }
 
 // canPark applies the limit of a conversion or of a new lock.
-func (m *Master) canPark(owner view.MemberID, message *peer.Acquire) bool {
-	if cell, _ := m.FindActiveCopy(message.Reference); m.Table.FindLock(cell, owner, message.Items[0].LockID) != 0 {
-		return m.Memory.CanAllocate(parkedCells+parkedListCells, m.Memory.Rebuild)
+func (p *ParkedRequests) canPark(owner view.MemberID, message *peer.Acquire) bool {
+	if cell, _ := p.FindActiveCopy(message.Reference); p.Table.FindLock(cell, owner, message.Items[0].LockID) != 0 {
+		return p.Memory.CanAllocate(parkedCells+parkedListCells, p.Memory.Rebuild)
 	}
-	return m.canAdmit(owner, &message.Acquisition, parkedCells+parkedListCells)
+	return p.host.canAdmit(owner, &message.Acquisition, parkedCells+parkedListCells)
 }
 
-func (m *Master) awaitCondition(key parkedKey, cause waitCondition) {
-	m.parked.lists[key].isWaiting = true
+func (p *ParkedRequests) awaitCondition(key parkedKey, cause waitCondition) {
+	p.lists[key].isWaiting = true
 	if cause.list != nil {
-		if keys := *cause.list; len(keys) > 2*len(m.parked.lists) { // withdrawn requests leave their keys behind
-			*cause.list = slices.DeleteFunc(keys, func(listed parkedKey) bool { return m.parked.lists[listed] == nil })
+		if keys := *cause.list; len(keys) > 2*len(p.lists) { // withdrawn requests leave their keys behind
+			*cause.list = slices.DeleteFunc(keys, func(listed parkedKey) bool { return p.lists[listed] == nil })
 		}
 		*cause.list = append(*cause.list, key)
 	} else {
-		m.parked.waiting.Add(cause.member, network.Notice, key)
+		p.waiting.Add(cause.member, network.Notice, key)
 	}
 }
 
 // wakeParked has the lists that wait for one condition tried again.
-func (m *Master) wakeParked(keys *[]parkedKey) {
+func (p *ParkedRequests) wakeParked(keys *[]parkedKey) {
 	for _, key := range *keys {
-		m.parked.waiting.Schedule(key)
+		p.waiting.Schedule(key)
 	}
 	*keys = nil
 }
 
 // refuseUnparked answers a request that there is no memory to park. It may repeat one
 // that has a position in the queue, so it is decided out of turn if it can be.
-func (m *Master) refuseUnparked(key parkedKey, owner view.MemberID, message *peer.Acquire) {
-	cell, groupCopy := m.FindActiveCopy(message.Reference)
-	if key.fileIndex != message.File.Index || m.acquire(cell, groupCopy, owner, message, nil).isPresent {
+func (p *ParkedRequests) refuseUnparked(key parkedKey, owner view.MemberID, message *peer.Acquire) {
+	cell, groupCopy := p.FindActiveCopy(message.Reference)
+	if key.fileIndex != message.File.Index || p.host.acquire(cell, groupCopy, owner, message, nil).isPresent {
 		refusal := peer.Answer{
 			LockAddress: getFirstAddress(message), Outcome: peer.OutcomeRefused, Limit: peer.LimitParking,
 		}
 		refusal.SetMode(&message.Acquisition, message.Items[0].Mode)
-		m.sendAnswer(owner, &refusal)
+		p.host.sendAnswer(owner, &refusal)
 	}
 }
 
 // dropParked forgets the parked request for a lock, which its requester has withdrawn or sent again.
-func (m *Master) dropParked(owner view.MemberID, address peer.LockAddress) {
-	if len(m.parked.byLock) > 0 {
-		m.removeParked(parkedLock{owner, address})
+func (p *ParkedRequests) dropParked(owner view.MemberID, address peer.LockAddress) {
+	if len(p.byLock) > 0 {
+		p.removeParked(parkedLock{owner, address})
 	}
 }
 
 // recordParkedLookup notes the lookup that has carried the request for address, if that request is parked.
-func (m *Master) recordParkedLookup(id *peer.LookupID, address peer.LockAddress) {
-	if request := m.parked.byLock[parkedLock{id.Requester, address}]; request != nil {
-		request.lookupToken, m.parked.byLookup[parkedLookup{id.Requester, address.Reference}] = id.Token, request
+func (p *ParkedRequests) recordParkedLookup(id *peer.LookupID, address peer.LockAddress) {
+	if request := p.byLock[parkedLock{id.Requester, address}]; request != nil {
+		request.lookupToken, p.byLookup[parkedLookup{id.Requester, address.Reference}] = id.Token, request
 	}
 }
 
 // dropParkedLookup forgets the request that an earlier lookup than id has carried. The requester has given up on that
 // lookup, and sends the request again after the answer to id. It must not get an answer for each of the two.
-func (m *Master) dropParkedLookup(id *peer.LookupID, reference peer.Reference) {
-	request := m.parked.byLookup[parkedLookup{id.Requester, reference}]
+func (p *ParkedRequests) dropParkedLookup(id *peer.LookupID, reference peer.Reference) {
+	request := p.byLookup[parkedLookup{id.Requester, reference}]
 	if request != nil && id.Token != peer.ProtectionToken && int32(id.Token-request.lookupToken) > 0 {
-		m.removeParked(request.getLock(0))
+		p.removeParked(request.getLock(0))
 	}
 }
 
-func (m *Master) removeParked(lock parkedLock) {
-	if request := m.parked.byLock[lock]; request != nil {
-		if key := (parkedLookup{request.owner, request.message.Reference}); m.parked.byLookup[key] == request {
-			delete(m.parked.byLookup, key)
+func (p *ParkedRequests) removeParked(lock parkedLock) {
+	if request := p.byLock[lock]; request != nil {
+		if key := (parkedLookup{request.owner, request.message.Reference}); p.byLookup[key] == request {
+			delete(p.byLookup, key)
 		}
-		m.parked.lists[request.key].Remove(request.element)
-		m.Cells.ReserveHeap(-parkedCells)
+		p.lists[request.key].Remove(request.element)
+		p.Cells.ReserveHeap(-parkedCells)
 		if request.key.silentID != 0 {
-			m.deleteParkedList(request.key)
+			p.deleteParkedList(request.key)
 		}
 		for index := range request.message.ItemCount {
-			delete(m.parked.byLock, request.getLock(index))
+			delete(p.byLock, request.getLock(index))
 		}
 	}
 }
 
 // shortenParkedList answers two requests for one that has arrived. A busy
 // resource would otherwise refill the list as fast as ResumeParked empties it.
-func (m *Master) shortenParkedList(key parkedKey) {
-	requests := m.parked.lists[key]
+func (p *ParkedRequests) shortenParkedList(key parkedKey) {
+	requests := p.lists[key]
 	for count := 0; count < 2 && !requests.isWaiting; count++ {
-		requests.isWaiting = m.answerFirstParked(requests).isPresent
+		requests.isWaiting = p.answerFirstParked(requests).isPresent
 	}
 }
 
 // answerFirstParked answers and removes a list's first request, if any, or returns its wait condition.
-func (m *Master) answerFirstParked(requests *parkedList) (cause waitCondition) {
+func (p *ParkedRequests) answerFirstParked(requests *parkedList) (cause waitCondition) {
 	if requests.Len() == 0 {
 		return cause
 	}
 	request, _ := requests.Front().Value.(*parkedRequest)
-	cell, groupCopy := m.findServedCopy(request.owner, request.message.Reference)
-	if groupCopy != nil && m.IsAlive(request.owner) {
-		cause = m.acquire(cell, groupCopy, request.owner, &request.message, request)
+	cell, groupCopy := p.host.findServedCopy(request.owner, request.message.Reference)
+	if groupCopy != nil && p.IsAlive(request.owner) {
+		cause = p.host.acquire(cell, groupCopy, request.owner, &request.message, request)
 	}
 	if !cause.isPresent {
-		m.dropParked(request.owner, getFirstAddress(&request.message))
-	} else if cause.isSilent && request.key.silentID == 0 && m.canAdmit(request.owner, &request.message.Acquisition, parkedListCells) {
+		p.dropParked(request.owner, getFirstAddress(&request.message))
+	} else if cause.isSilent && request.key.silentID == 0 && p.host.canAdmit(request.owner, &request.message.Acquisition, parkedListCells) {
 		requests.Remove(request.element)
-		m.appendParked(request, cause)
+		p.appendParked(request, cause)
 		return waitCondition{}
 	}
 	return cause
 }
 
 // CanResumeParked reports whether ResumeParked has work.
-func (m *Master) CanResumeParked() bool { return m.parked.waiting.CanResume() }
+func (p *ParkedRequests) CanResumeParked() bool { return p.waiting.CanResume() }
 
 // ResumeParked answers parked requests while the work budget lasts.
-func (m *Master) ResumeParked() { m.parked.waiting.Resume(m.resumeParkedList) }
+func (p *ParkedRequests) ResumeParked() { p.waiting.Resume(p.resumeParkedList) }
 
-func (m *Master) resumeParkedList(key parkedKey) {
-	requests := m.parked.lists[key]
+func (p *ParkedRequests) resumeParkedList(key parkedKey) {
+	requests := p.lists[key]
 	if requests == nil {
 		return
 	}
-	if cause := m.answerFirstParked(requests); cause.isPresent {
-		m.awaitCondition(key, cause)
+	if cause := p.answerFirstParked(requests); cause.isPresent {
+		p.awaitCondition(key, cause)
 		return
 	}
 	requests.isWaiting = false
 	if requests.Len() > 0 {
-		m.parked.waiting.Schedule(key)
+		p.waiting.Schedule(key)
 	} else if key.silentID == 0 {
-		m.deleteParkedList(key)
+		p.deleteParkedList(key)
 	}
 }
 
-func (m *Master) deleteParkedList(key parkedKey) {
-	delete(m.parked.lists, key)
-	m.Cells.ReserveHeap(-parkedListCells)
+func (p *ParkedRequests) deleteParkedList(key parkedKey) {
+	delete(p.lists, key)
+	p.Cells.ReserveHeap(-parkedListCells)
 }
 
 // listParkedCopies returns the copy of each list in a deterministic order, or zero for one that is gone.
-func (m *Master) listParkedCopies() (cells []arena.Cell) {
-	for key := range m.parked.lists {
-		cell, _ := m.findCopy(key.Reference)
+func (p *ParkedRequests) listParkedCopies() (cells []arena.Cell) {
+	for key := range p.lists {
+		cell, _ := p.findCopy(key.Reference)
 		cells = append(cells, cell)
 	}
 	slices.Sort(cells)

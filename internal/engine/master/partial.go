@@ -76,10 +76,10 @@ func (m *Master) endPartialService(current *transition) {
 	if state := current.rebuild; state.isPartial {
 		state.isPartial = false
 		if m.partialCount--; state.hasPlaceholders {
-			m.requirePurge()
+			m.Purger.requirePurge()
 		}
-		m.wakeParked(&state.parked)
-		m.wakeParked(&state.parkedBehindHolders)
+		m.Parked.wakeParked(&state.parked)
+		m.Parked.wakeParked(&state.parkedBehindHolders)
 	}
 }
 
@@ -118,12 +118,12 @@ func (m *Master) checkPartialRouting(cell arena.Cell, state *rebuild, owner view
 	case slices.ContainsFunc(state.awaited, m.IsReplaced):
 		return true, false // a replay may add any lock, and may make a seal that differs from the predecessor's
 	case groupCopy.flags&isSealed != 0:
-		if request.File.Index == resource.SealFileIndex || m.isRedirected(cell, groupCopy, request.File) {
+		if request.File.Index == resource.SealFileIndex || m.Seals.isRedirected(cell, groupCopy, request.File) {
 			return true, true
 		}
 	case len(request.File.Leaf) > 0 && state.bound.MayHaveSeal():
 		return true, false // a missing user may have the only seal
-	case m.isRedirected(cell, groupCopy, request.File):
+	case m.Seals.isRedirected(cell, groupCopy, request.File):
 		return true, false // a seal would need the missing users' files
 	}
 	return false, false
@@ -132,7 +132,7 @@ func (m *Master) checkPartialRouting(cell arena.Cell, state *rebuild, owner view
 // retryBehindHolders follows a release or a downgrade in a copy.
 func (m *Master) retryBehindHolders(cell arena.Cell) {
 	if partial := m.findPartial(cell); partial != nil {
-		m.wakeParked(&partial.parkedBehindHolders)
+		m.Parked.wakeParked(&partial.parkedBehindHolders)
 	}
 }
 
@@ -140,7 +140,7 @@ func (m *Master) retryBehindHolders(cell arena.Cell) {
 // had released the lock of a dead node that the copy still has.
 func (m *Master) contradictsDeadHolder(current *transition, entry *peer.Entry) bool {
 	if entry.Range != nil {
-		return current.rebuild.claim != nil && (m.IsPurging() || !current.rebuild.isPartial)
+		return current.rebuild.claim != nil && (m.Purger.IsPurging() || !current.rebuild.isPartial)
 	}
 	return m.Table.HasConflictingHolder(locktable.Address{Group: current.cell, File: entry.File, Kind: entry.Kind}, 0, entry.Mode)
 }

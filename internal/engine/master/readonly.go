@@ -23,70 +23,70 @@ type readOnlyAttempt struct {
 }
 
 // observeReadOnly precedes a request.
-func (m *Master) observeReadOnly(cell arena.Cell, groupCopy *Copy, isWrite bool) {
+func (c *Claims) observeReadOnly(cell arena.Cell, groupCopy *Copy, isWrite bool) {
 	switch {
 	case isWrite:
-		counter := m.findOrAddCounter(cell)
-		if m.GetElapsed(counter.writtenAt) > slowNarrowingInterval && m.claims.byCopy[cell] != readOnlyClaim {
-			m.scheduleReadOnly(cell, 0)
+		counter := c.findOrAddCounter(cell)
+		if c.GetElapsed(counter.writtenAt) > slowNarrowingInterval && c.byCopy[cell] != readOnlyClaim {
+			c.scheduleReadOnly(cell, 0)
 		}
-		counter.writtenAt = placement.ToShortTick(m.Now)
-	case groupCopy.CellCount == 0 && m.claims.byCopy[cell] == nil && (m.ClaimsEagerly || !m.wasWrittenWithin(cell, slowNarrowingInterval)):
-		if !m.claimReadOnly(cell, groupCopy) { // the service lease may only follow this request
-			m.scheduleReadOnly(cell, 0)
+		counter.writtenAt = placement.ToShortTick(c.Now)
+	case groupCopy.CellCount == 0 && c.byCopy[cell] == nil && (c.ClaimsEagerly || !c.wasWrittenWithin(cell, slowNarrowingInterval)):
+		if !c.claimReadOnly(cell, groupCopy) { // the service lease may only follow this request
+			c.scheduleReadOnly(cell, 0)
 		}
 	}
 }
 
-func (m *Master) wasWrittenWithin(cell arena.Cell, interval time.Duration) bool {
-	counter := &m.claims.policy.counters[cell%requestCounterCount]
-	return counter.cell == cell && m.GetElapsed(counter.writtenAt) < interval
+func (c *Claims) wasWrittenWithin(cell arena.Cell, interval time.Duration) bool {
+	counter := &c.policy.counters[cell%requestCounterCount]
+	return counter.cell == cell && c.GetElapsed(counter.writtenAt) < interval
 }
 
 // scheduleReadOnly starts the timer of an attempt, unless the last level has failed or too many are pending.
-func (m *Master) scheduleReadOnly(cell arena.Cell, level int) {
-	if level < len(readOnlyDelays) && int64(m.claims.policy.readOnlyAttempts[level].Len()) < m.Counters.GroupCount {
-		m.claims.policy.readOnlyAttempts[level].Push(readOnlyAttempt{cell, placement.ToShortTick(m.Now)})
+func (c *Claims) scheduleReadOnly(cell arena.Cell, level int) {
+	if level < len(readOnlyDelays) && int64(c.policy.readOnlyAttempts[level].Len()) < c.counters.GroupCount {
+		c.policy.readOnlyAttempts[level].Push(readOnlyAttempt{cell, placement.ToShortTick(c.Now)})
 	}
 }
 
 // runReadOnlyAttempts makes the attempts that are due, while the work budget lasts.
-func (m *Master) runReadOnlyAttempts() {
+func (c *Claims) runReadOnlyAttempts() {
 	for level, delay := range readOnlyDelays {
-		attempts := &m.claims.policy.readOnlyAttempts[level]
-		for attempts.Len() > 0 && m.GetElapsed(attempts.GetFirst().startedAt) > delay && m.Cells.HasWorkBudget() {
-			if cell := attempts.Pop().cell; m.Cells.HasTag(cell, store.TagCopy) {
-				m.attemptReadOnly(cell, level+1)
+		attempts := &c.policy.readOnlyAttempts[level]
+		for attempts.Len() > 0 && c.GetElapsed(attempts.GetFirst().startedAt) > delay && c.Cells.HasWorkBudget() {
+			if cell := attempts.Pop().cell; c.Cells.HasTag(cell, store.TagCopy) {
+				c.attemptReadOnly(cell, level+1)
 			}
-			m.Cells.AddWork(1)
+			c.Cells.AddWork(1)
 		}
 	}
 }
 
 // attemptReadOnly schedules another attempt at nextLevel if a copy with locks cannot become read-only now.
-func (m *Master) attemptReadOnly(cell arena.Cell, nextLevel int) {
-	groupCopy, current := m.GetCopy(cell), m.claims.byCopy[cell]
+func (c *Claims) attemptReadOnly(cell arena.Cell, nextLevel int) {
+	groupCopy, current := c.GetCopy(cell), c.byCopy[cell]
 	switch {
-	case !m.AllowsDemotion || groupCopy.State != Active || groupCopy.flags&keepsValues != 0:
-	case !m.boundsOtherNodes():
-		if m.usesTreeNames(groupCopy) && !m.narrowTreeClaim(cell, groupCopy) {
-			m.scheduleReadOnly(cell, nextLevel)
+	case !c.AllowsDemotion || groupCopy.State != Active || groupCopy.flags&keepsValues != 0:
+	case !c.boundsOtherNodes():
+		if c.usesTreeNames(groupCopy) && !c.narrowTreeClaim(cell, groupCopy) {
+			c.scheduleReadOnly(cell, nextLevel)
 		}
 	case groupCopy.flags&isSealed != 0 || groupCopy.CellCount == 0 || groupCopy.CellCount > maxScannedCells:
 	case current != nil && (!current.BoundsOnlyWrites() || current == readOnlyClaim): // narrowing.go has it
-	case current != nil && (current.token != 0 || current.isAwaited()), m.wasWrittenWithin(cell, readOnlyDelays[0]), !m.claimReadOnly(cell, groupCopy):
-		m.scheduleReadOnly(cell, nextLevel)
+	case current != nil && (current.token != 0 || current.isAwaited()), c.wasWrittenWithin(cell, readOnlyDelays[0]), !c.claimReadOnly(cell, groupCopy):
+		c.scheduleReadOnly(cell, nextLevel)
 	}
 }
 
 // claimReadOnly replaces any claim that bounds only peer.AnyWrites and is answered. It reports false if the copy is written.
-func (m *Master) claimReadOnly(cell arena.Cell, groupCopy *Copy) bool {
-	if !m.canNarrow(cell, node.GetEpoch(groupCopy.generation.Load())) || m.findWrittenSlots(cell, groupCopy) != (peer.Slots{}) {
+func (c *Claims) claimReadOnly(cell arena.Cell, groupCopy *Copy) bool {
+	if !c.canNarrow(cell, node.GetEpoch(groupCopy.generation.Load())) || c.findWrittenSlots(cell, groupCopy) != (peer.Slots{}) {
 		return false
 	}
-	m.deleteClaim(cell)
-	m.claims.byCopy[cell] = readOnlyClaim
-	*m.Memory.HeapBytes += readOnlyClaimCost
-	m.sendNarrowClaim(cell, readOnlyClaim)
+	c.deleteClaim(cell)
+	c.byCopy[cell] = readOnlyClaim
+	*c.Memory.HeapBytes += readOnlyClaimCost
+	c.sendNarrowClaim(cell, readOnlyClaim)
 	return true
 }

@@ -85,9 +85,9 @@ func (t *term) getWaitCondition(isSilent bool) waitCondition {
 // wakeAllTerms follows a change of view, which may have demoted or promoted a delegate.
 func (d *Delegator) wakeAllTerms() {
 	d.membersVersion++
-	for _, cell := range d.copies.listParkedCopies() {
+	for _, cell := range d.parked.listParkedCopies() {
 		if current := d.terms[cell]; current != nil {
-			d.copies.wakeParked(&current.parked)
+			d.parked.wakeParked(&current.parked)
 		}
 	}
 }
@@ -171,7 +171,7 @@ func (d *Delegator) handleRecalled(sender view.MemberID, message peer.Recalled) 
 	default:
 		previousLength := d.Cells.Len()
 		if current.lacksRegistrationMemory = false; current.Return(holder, target) {
-			d.copies.wakeParked(&current.parked)
+			d.parked.wakeParked(&current.parked)
 		}
 		d.chargeTerm(current)
 		d.copies.chargeCopy(cell, groupCopy, previousLength)
@@ -194,5 +194,5 @@ func (d *Delegator) recordRegistration(current *term, member view.MemberID, hasM
 	for _, refused := range current.ListDelegatesOf(member) {
 		refused.RefusalCount++
 	}
-	d.copies.wakeParked(&current.parked)
+	d.parked.wakeParked(&current.parked)
 }

@@ -30,7 +30,7 @@ func (m *Master) registerLock(cell arena.Cell, owner view.MemberID, message *pee
 		carrier := m.Table.FindLock(cell, owner, message.CarrierID)
 		current, isCovered = nil, carrier != 0 && m.Table.GetLock(carrier).Mode.Covers(message.Mode)
 	} else if current != nil {
-		isCovered = m.Delegator.holdsDelegation(current, owner, message.File, message.Kind) && !m.IsInChild(cell, message.File)
+		isCovered = m.Delegator.holdsDelegation(current, owner, message.File, message.Kind) && !m.Seals.IsInChild(cell, message.File)
 	}
 	if !isCovered {
 		panic(fmt.Sprintf("master: member %d registers lock %d without a delegation or carrier", owner, message.LockID))

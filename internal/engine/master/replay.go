@@ -61,7 +61,7 @@ func (m *Master) handleReplay(sender view.MemberID, message peer.Replay) {
 		m.Table.Announce(lockCell)
 	}
 	if m.chargeCopy(cell, groupCopy, previousLength); message.Acquisition.Options&peer.OptionValue != 0 {
-		m.protectValues(cell)
+		m.Claims.protectValues(cell)
 	}
 }
 
@@ -102,16 +102,16 @@ func (m *Master) prefetchBatch(current *adoption, batch []byte) {
 // decideReplay adopts what it can of one replay, and sets answer. It reports false, and changes nothing, if a rebuilt copy lacks the memory.
 func (m *Master) decideReplay(current *adoption, groupCopy *Copy, answer *peer.Answer) bool {
 	switch cell, partial, file := current.cell, current.partial, current.Acquisition.File; {
-	case current.HasSavedSeal && m.canRestoreSeal(cell, groupCopy, current.owner):
+	case current.HasSavedSeal && m.Seals.canRestoreSeal(cell, groupCopy, current.owner):
 		answer.Outcome = peer.OutcomeWouldBlock
-	case m.IsInChild(cell, file), current.isRebuilt && partial.allowsReplaySeal() && m.isRedirected(cell, groupCopy, file):
+	case m.Seals.IsInChild(cell, file), current.isRebuilt && partial.allowsReplaySeal() && m.Seals.isRedirected(cell, groupCopy, file):
 		answer.Outcome = peer.OutcomeRedirected
 	case current.isRebuilt && !m.hasAdoptionMemory(current):
 		return false
 	// The old copy of an absent node that still runs would release the predecessor's locks.
 	case partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning),
 		partial != nil && len(partial.awaited) == 0, // its waiters are being sorted
-		m.IsPurging() && !m.purgeFile(cell, file), !current.isRebuilt && !m.hasAdoptionMemory(current):
+		m.Purger.IsPurging() && !m.Purger.purgeFile(cell, file), !current.isRebuilt && !m.hasAdoptionMemory(current):
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitParking
 	default:
 		previousLength := m.Cells.Len()

@@ -31,105 +31,113 @@ func getRevocation(backup *locktable.Backup) revocation {
 }
 
 // isEffective reports whether the backups of a revocation are unusable. Its offset is zero if it has not been sent.
-func (m *Master) isEffective(awaited revocation) bool {
-	return !m.MayBeRunning(awaited.member) || m.View.FindMember(awaited.member).DemotedEpoch != awaited.demotedEpoch ||
-		awaited.offset != 0 && m.Network.HasProcessed(awaited.member, awaited.offset)
+func (b *ValueBackups) isEffective(awaited revocation) bool {
+	return !b.MayBeRunning(awaited.member) || b.View.FindMember(awaited.member).DemotedEpoch != awaited.demotedEpoch ||
+		awaited.offset != 0 && b.Network.HasProcessed(awaited.member, awaited.offset)
 }
 
 // revokeBackups returns what a request must wait for if it may make a lock a writer.
-func (m *Master) revokeBackups(cell arena.Cell, owner view.MemberID, request *peer.Acquisition) (cause waitCondition) {
+func (b *ValueBackups) revokeBackups(cell arena.Cell, owner view.MemberID, request *peer.Acquisition) (cause waitCondition) {
 	for _, item := range request.Items[:request.ItemCount] {
-		if known := m.Table.FindLock(cell, owner, item.LockID); known != 0 {
-			item.Mode = item.Mode.Join(m.Table.GetLock(known).Mode)
+		if known := b.Table.FindLock(cell, owner, item.LockID); known != 0 {
+			item.Mode = item.Mode.Join(b.Table.GetLock(known).Mode)
 		}
 		if !item.Mode.CanWriteValue() {
 			continue
 		}
-		first := m.Table.GetFirstLock(locktable.Address{Group: cell, File: request.File, Kind: item.Kind})
+		first := b.Table.GetFirstLock(locktable.Address{Group: cell, File: request.File, Kind: item.Kind})
 		if first == 0 {
 			continue
 		}
-		if backup := m.findUsableBackup(cell, m.Table.GetLock(first).GetResource()); backup != nil {
-			cause = m.revokeBackup(cell, backup)
+		if backup := b.findUsableBackup(cell, b.Table.GetLock(first).GetResource()); backup != nil {
+			cause = b.revokeBackup(cell, backup)
 		}
 	}
 	return cause
 }
 
-func (m *Master) revokeBackup(cell arena.Cell, backup *locktable.Backup) waitCondition {
+func (b *ValueBackups) revokeBackup(cell arena.Cell, backup *locktable.Backup) waitCondition {
 	owner := backup.GetOwner()
-	if backup.RevocationOffset.Load() == 0 && m.Network.HasCredit(owner, network.Notice) {
-		address := peer.LockAddress{Reference: m.GetReference(m.GetCopy(cell)), LockID: backup.LockID}
-		network.SendAs(m.Network, owner, network.Notice, network.Immediate, peer.ValueBackup{LockAddress: address})
-		backup.RevocationOffset.Store(m.Network.RequestAcknowledgement(owner))
-		m.backupScan.isDue = true // the request may be withdrawn
+	if backup.RevocationOffset.Load() == 0 && b.Network.HasCredit(owner, network.Notice) {
+		address := peer.LockAddress{Reference: b.GetReference(b.GetCopy(cell)), LockID: backup.LockID}
+		network.SendAs(b.Network, owner, network.Notice, network.Immediate, peer.ValueBackup{LockAddress: address})
+		backup.RevocationOffset.Store(b.Network.RequestAcknowledgement(owner))
+		b.scan.isDue = true // the request may be withdrawn
 	}
-	index := slices.IndexFunc(m.revocationWaits, func(wait *revocationWait) bool { return wait.member == owner })
+	index := slices.IndexFunc(b.waits, func(wait *revocationWait) bool { return wait.member == owner })
 	if index < 0 {
 		wait := &revocationWait{revocation: getRevocation(backup)}
 		if wait.offset == 0 { // the acknowledgement returns the credit
-			wait.offset = m.Network.RequestAcknowledgement(owner)
+			wait.offset = b.Network.RequestAcknowledgement(owner)
 		}
-		index, m.revocationWaits = len(m.revocationWaits), append(m.revocationWaits, wait)
+		index, b.waits = len(b.waits), append(b.waits, wait)
 	}
-	return waitCondition{isPresent: true, isSilent: m.Network.IsSilent(owner), isRevocation: true, list: &m.revocationWaits[index].parked}
+	return waitCondition{isPresent: true, isSilent: b.Network.IsSilent(owner), isRevocation: true, list: &b.waits[index].parked}
 }
 
 // mustPostponeWriter reports whether a request that waits for a revocation is to be repeated by its node instead of being parked.
 // Parked requests get half of the free memory below the admission watermark, so that they do not cause their own refusal.
-func (m *Master) mustPostponeWriter(request *peer.Acquisition) bool {
-	parkedCount := len(m.parked.byLock)
+func (b *ValueBackups) mustPostponeWriter(request *peer.Acquisition) bool {
+	parkedCount := len(b.parked.byLock)
 	return request.Options&peer.OptionBackup != 0 && parkedCount > 0 &&
-		!m.Memory.CanAllocate(parkedCount*(parkedCells+parkedListCells), m.Memory.Admission)
+		!b.Memory.CanAllocate(parkedCount*(parkedCells+parkedListCells), b.Memory.Admission)
 }
 
 // revokeExportedBackup takes the entry with which a frozen copy has exported a value block.
 // One message for each node ends the generation, and with it all of that node's backups.
-func (m *Master) revokeExportedBackup(current *transition, entry *peer.Entry) {
-	lock := m.Table.GetLock(m.Table.FindLock(current.cell, entry.Owner, entry.LockID))
-	backup, migration := m.findUsableBackup(current.cell, lock.GetResource()), current.outgoing
+func (b *ValueBackups) revokeExportedBackup(current *transition, entry *peer.Entry) {
+	lock := b.Table.GetLock(b.Table.FindLock(current.cell, entry.Owner, entry.LockID))
+	backup, migration := b.findUsableBackup(current.cell, lock.GetResource()), current.outgoing
 	if backup == nil {
 		return
 	}
 	owner := backup.GetOwner()
 	index := slices.IndexFunc(migration.revocations, func(sent revocation) bool { return sent.member == owner })
 	if index < 0 {
-		network.Send(m.Network, owner, peer.NotMaster{Reference: m.GetReference(m.GetCopy(current.cell))})
-		sent := revocation{owner, backup.DemotedEpoch, m.Network.RequestAcknowledgement(owner)}
+		network.Send(b.Network, owner, peer.NotMaster{Reference: b.GetReference(b.GetCopy(current.cell))})
+		sent := revocation{owner, backup.DemotedEpoch, b.Network.RequestAcknowledgement(owner)}
 		index, migration.revocations = len(migration.revocations), append(migration.revocations, sent)
 	}
 	backup.RevocationOffset.Store(migration.revocations[index].offset)
 }
 
 // canEndTransfer reports whether an exported migration waits for no revocation.
-func (m *Master) canEndTransfer(current *transition) bool {
-	return current.outgoing.isAborted || m.transitions[current.cell] != current ||
-		!slices.ContainsFunc(current.outgoing.revocations, func(sent revocation) bool { return !m.isEffective(sent) })
+func (b *ValueBackups) canEndTransfer(current *transition) bool {
+	return current.outgoing.isAborted || b.transitions[current.cell] != current ||
+		!slices.ContainsFunc(current.outgoing.revocations, func(sent revocation) bool { return !b.isEffective(sent) })
+}
+
+// retryWaits follows each change of the suspects or of the view.
+func (b *ValueBackups) retryWaits() {
+	for _, wait := range b.waits {
+		b.parked.wakeParked(&wait.parked)
+	}
+	b.scan.isDue = true
 }
 
 // CanResumeRevocations reports whether ResumeRevocations has work.
-func (m *Master) CanResumeRevocations() bool {
-	return len(m.revocationWaits)+len(m.exported) > 0 && m.hasEffectiveRevocation()
+func (b *ValueBackups) CanResumeRevocations() bool {
+	return len(b.waits)+len(b.exported) > 0 && b.hasEffectiveRevocation()
 }
 
-func (m *Master) hasEffectiveRevocation() bool {
-	return slices.ContainsFunc(m.exported, m.canEndTransfer) ||
-		slices.ContainsFunc(m.revocationWaits, func(wait *revocationWait) bool { return m.isEffective(wait.revocation) })
+func (b *ValueBackups) hasEffectiveRevocation() bool {
+	return slices.ContainsFunc(b.exported, b.canEndTransfer) ||
+		slices.ContainsFunc(b.waits, func(wait *revocationWait) bool { return b.isEffective(wait.revocation) })
 }
 
 // ResumeRevocations continues the requests and migrations that have waited for a revocation.
-func (m *Master) ResumeRevocations() {
-	m.revocationWaits = slices.DeleteFunc(m.revocationWaits, func(wait *revocationWait) bool {
-		isEffective := m.isEffective(wait.revocation)
+func (b *ValueBackups) ResumeRevocations() {
+	b.waits = slices.DeleteFunc(b.waits, func(wait *revocationWait) bool {
+		isEffective := b.isEffective(wait.revocation)
 		if isEffective {
-			m.wakeParked(&wait.parked)
+			b.parked.wakeParked(&wait.parked)
 		}
 		return isEffective
 	})
-	m.exported = slices.DeleteFunc(m.exported, func(current *transition) bool {
-		canEnd := m.canEndTransfer(current)
-		if canEnd && !current.outgoing.isAborted && m.transitions[current.cell] == current {
-			m.sendTransferEnd(current)
+	b.exported = slices.DeleteFunc(b.exported, func(current *transition) bool {
+		canEnd := b.canEndTransfer(current)
+		if canEnd && !current.outgoing.isAborted && b.transitions[current.cell] == current {
+			b.host.sendTransferEnd(current)
 		}
 		return canEnd
 	})

@@ -29,28 +29,48 @@ var (
 	sealCells = store.CountHeapCells(peer.MaxSealLength)
 )
 
-func (m *Master) isFull(cell arena.Cell, groupCopy *Copy) bool {
-	limit := cmp.Or(m.FragmentFileLimit, maxFragmentFiles)
-	if store.ToBytes(int(groupCopy.CellCount)) > m.Memory.Group/2 {
+// sealHost is what Seals needs of the master.
+type sealHost interface {
+	findServedCopy(sender view.MemberID, reference peer.Reference) (arena.Cell, *Copy)
+	findPartial(cell arena.Cell) *rebuild
+	IsPartial(cell arena.Cell) bool
+	canAdmit(owner view.MemberID, acquisition *peer.Acquisition, cellCount int) bool
+	chargeCopy(cell arena.Cell, groupCopy *Copy, previousLength int)
+}
+
+// Seals is the part of a master that seals its full fragments, and decides which files belong to their children.
+type Seals struct {
+	copyTable
+	host      sealHost
+	parked    *ParkedRequests
+	delegator *Delegator
+
+	filters     map[arena.Cell]resource.Filter // by copy
+	cachedDepth cachedDepth
+}
+
+func (s *Seals) isFull(cell arena.Cell, groupCopy *Copy) bool {
+	limit := cmp.Or(s.FragmentFileLimit, maxFragmentFiles)
+	if store.ToBytes(int(groupCopy.CellCount)) > s.Memory.Group/2 {
 		limit = min(limit, minFragmentFiles)
 	}
-	return int(groupCopy.CellCount) >= limit && m.countNamedFiles(cell, groupCopy) >= limit &&
-		m.getDepth(groupCopy) < resource.MaxFragmentDepth && !m.Delegator.hasOnlyDemotedDelegates(cell, groupCopy)
+	return int(groupCopy.CellCount) >= limit && s.countNamedFiles(cell, groupCopy) >= limit &&
+		s.getDepth(groupCopy) < resource.MaxFragmentDepth && !s.delegator.hasOnlyDemotedDelegates(cell, groupCopy)
 }
 
 // countNamedFiles includes the delegated files, and counts one twice that also has a lock.
-func (m *Master) countNamedFiles(cell arena.Cell, groupCopy *Copy) int {
-	count := m.Table.CountNamedFiles(cell)
-	if current := m.Delegator.findTerm(cell, groupCopy); current != nil {
+func (s *Seals) countNamedFiles(cell arena.Cell, groupCopy *Copy) int {
+	count := s.Table.CountNamedFiles(cell)
+	if current := s.delegator.findTerm(cell, groupCopy); current != nil {
 		count += current.CountNamedFiles()
 	}
 	return count
 }
 
 // hasFile reports whether a file has a lock or is delegated.
-func (m *Master) hasFile(cell arena.Cell, groupCopy *Copy, file resource.File) bool {
-	current := m.Delegator.findTerm(cell, groupCopy)
-	return m.Table.HasFile(cell, file) || current != nil && current.HasFile(file)
+func (s *Seals) hasFile(cell arena.Cell, groupCopy *Copy, file resource.File) bool {
+	current := s.delegator.findTerm(cell, groupCopy)
+	return s.Table.HasFile(cell, file) || current != nil && current.HasFile(file)
 }
 
 // cachedDepth saves each redirected request of a burst the reading of its fragment's key, which may have 4 KB.
@@ -60,113 +80,113 @@ type cachedDepth struct {
 }
 
 // getDepth returns the number of a fragment's ancestors.
-func (m *Master) getDepth(groupCopy *Copy) int {
-	if reference := m.GetReference(groupCopy); reference != m.cachedDepth.reference {
-		m.cachedDepth = cachedDepth{reference, resource.GetDepth(m.Groups.LoadKey(m.Groups.Get(groupCopy.Group)))}
+func (s *Seals) getDepth(groupCopy *Copy) int {
+	if reference := s.GetReference(groupCopy); reference != s.cachedDepth.reference {
+		s.cachedDepth = cachedDepth{reference, resource.GetDepth(s.Groups.LoadKey(s.Groups.Get(groupCopy.Group)))}
 	}
-	return m.cachedDepth.depth
+	return s.cachedDepth.depth
 }
 
 // IsInChild reports whether the locks of a file are in a child of the fragment.
-func (m *Master) IsInChild(cell arena.Cell, file resource.File) bool {
-	return m.GetCopy(cell).flags&isSealed != 0 && !m.seals[cell].Contains(file.Leaf)
+func (s *Seals) IsInChild(cell arena.Cell, file resource.File) bool {
+	return s.GetCopy(cell).flags&isSealed != 0 && !s.filters[cell].Contains(file.Leaf)
 }
 
 // isRedirected reports whether a request for a client's file must go to a child, for which its node needs the seal.
-func (m *Master) isRedirected(cell arena.Cell, groupCopy *Copy, file resource.File) bool {
+func (s *Seals) isRedirected(cell arena.Cell, groupCopy *Copy, file resource.File) bool {
 	if len(file.Leaf) == 0 || groupCopy.flags&isSealed != 0 {
-		return len(file.Leaf) > 0 && m.IsInChild(cell, file)
+		return len(file.Leaf) > 0 && s.IsInChild(cell, file)
 	}
-	return m.isFull(cell, groupCopy) && !m.hasFile(cell, groupCopy, file)
+	return s.isFull(cell, groupCopy) && !s.hasFile(cell, groupCopy, file)
 }
 
 // prepareSeal seals a fragment for the first request for its seal lock, if it can.
-func (m *Master) prepareSeal(
+func (s *Seals) prepareSeal(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
 ) waitCondition {
-	switch current := m.Delegator.findTerm(cell, groupCopy); {
+	switch current := s.delegator.findTerm(cell, groupCopy); {
 	case groupCopy.flags&isSealed != 0:
-	case !m.isFull(cell, groupCopy):
+	case !s.isFull(cell, groupCopy):
 		answer.Outcome = peer.OutcomeWouldBlock
-	case !m.canAdmit(owner, acquisition, sealCells+countAcquisitionCells(acquisition)):
+	case !s.host.canAdmit(owner, acquisition, sealCells+countAcquisitionCells(acquisition)):
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitAdmission
 	case current != nil && current.FindImported() != nil:
-		return m.Delegator.awaitImportedDelegates(current)
+		return s.delegator.awaitImportedDelegates(current)
 	default:
-		filterLength := min(m.countNamedFiles(cell, groupCopy)*resource.FilterBytesPerLeaf, peer.MaxSealLength)
+		filterLength := min(s.countNamedFiles(cell, groupCopy)*resource.FilterBytesPerLeaf, peer.MaxSealLength)
 		filter := make(resource.Filter, filterLength)
-		if m.Table.EachLeaf(cell, filter.Add); current != nil {
+		if s.Table.EachLeaf(cell, filter.Add); current != nil {
 			current.EachLeaf(filter.Add)
 		}
-		previousLength := m.Cells.Len()
-		m.storeSeal(cell, groupCopy, filter)
-		m.chargeCopy(cell, groupCopy, previousLength)
+		previousLength := s.Cells.Len()
+		s.storeSeal(cell, groupCopy, filter)
+		s.host.chargeCopy(cell, groupCopy, previousLength)
 	}
 	return waitCondition{}
 }
 
 // canRestoreSeal reports whether a copy has no seal, and awaits only predecessors, among them that of successor.
-func (m *Master) canRestoreSeal(cell arena.Cell, groupCopy *Copy, successor view.MemberID) bool {
-	partial := m.findPartial(cell)
-	return groupCopy.flags&isSealed == 0 && partial != nil && m.Delegator.findTerm(cell, groupCopy) == nil &&
-		slices.Contains(partial.awaited, m.FindPredecessor(successor)) && !slices.ContainsFunc(partial.awaited, m.MayBeRunning)
+func (s *Seals) canRestoreSeal(cell arena.Cell, groupCopy *Copy, successor view.MemberID) bool {
+	partial := s.host.findPartial(cell)
+	return groupCopy.flags&isSealed == 0 && partial != nil && s.delegator.findTerm(cell, groupCopy) == nil &&
+		slices.Contains(partial.awaited, s.FindPredecessor(successor)) && !slices.ContainsFunc(partial.awaited, s.MayBeRunning)
 }
 
 // handleSavedSeal restores the seal that a predecessor's lock has kept in force. It ignores the
 // message if a successor without that seal has already replayed a file of a child into the copy.
-func (m *Master) handleSavedSeal(sender view.MemberID, message peer.SavedSeal) {
-	cell, groupCopy := m.findServedCopy(sender, message.Reference)
-	if groupCopy == nil || !m.canRestoreSeal(cell, groupCopy, sender) || !m.Memory.CanAllocate(sealCells, m.Memory.Rebuild) {
+func (s *Seals) handleSavedSeal(sender view.MemberID, message peer.SavedSeal) {
+	cell, groupCopy := s.host.findServedCopy(sender, message.Reference)
+	if groupCopy == nil || !s.canRestoreSeal(cell, groupCopy, sender) || !s.Memory.CanAllocate(sealCells, s.Memory.Rebuild) {
 		return
 	}
 	// The sender has made this check for the servers, but may know no other worker.
 	mayHaveIgnoredSeal := func(id view.MemberID) bool {
-		worker := m.View.Workers.Find(id)
-		return worker != nil && (worker.ReplayEndVersion > message.WorkerVersion || m.FindPredecessor(id) != 0)
+		worker := s.View.Workers.Find(id)
+		return worker != nil && (worker.ReplayEndVersion > message.WorkerVersion || s.FindPredecessor(id) != 0)
 	}
-	if slices.ContainsFunc(m.Network.Replaced, mayHaveIgnoredSeal) {
+	if slices.ContainsFunc(s.Network.Replaced, mayHaveIgnoredSeal) {
 		return
 	}
 	containsAllFiles := true
-	m.Table.EachLeaf(cell, func(leaf []byte) { containsAllFiles = containsAllFiles && message.Filter.Contains(leaf) })
+	s.Table.EachLeaf(cell, func(leaf []byte) { containsAllFiles = containsAllFiles && message.Filter.Contains(leaf) })
 	if containsAllFiles {
-		previousLength := m.Cells.Len()
-		m.storeSeal(cell, groupCopy, message.Filter)
-		m.chargeCopy(cell, groupCopy, previousLength)
-		m.wakeParked(&m.findPartial(cell).parked)
+		previousLength := s.Cells.Len()
+		s.storeSeal(cell, groupCopy, message.Filter)
+		s.host.chargeCopy(cell, groupCopy, previousLength)
+		s.parked.wakeParked(&s.host.findPartial(cell).parked)
 	}
 }
 
-func (m *Master) storeSeal(cell arena.Cell, groupCopy *Copy, filter resource.Filter) {
+func (s *Seals) storeSeal(cell arena.Cell, groupCopy *Copy, filter resource.Filter) {
 	if groupCopy.flags&isSealed != 0 {
-		if !bytes.Equal(m.seals[cell], filter) {
+		if !bytes.Equal(s.filters[cell], filter) {
 			panic(fmt.Sprintf("master: fragment %q has two different seals",
-				m.Groups.LoadKey(m.Groups.Get(groupCopy.Group))))
+				s.Groups.LoadKey(s.Groups.Get(groupCopy.Group))))
 		}
 		return
 	}
-	m.seals[cell] = slices.Clone(filter)
+	s.filters[cell] = slices.Clone(filter)
 	groupCopy.flags |= isSealed
-	m.Cells.ReserveHeap(sealCells)
+	s.Cells.ReserveHeap(sealCells)
 }
 
 // deleteSealIfUnused follows each change of the locks of the file with the given index.
-func (m *Master) deleteSealIfUnused(cell arena.Cell, groupCopy *Copy, fileIndex uint16) {
+func (s *Seals) deleteSealIfUnused(cell arena.Cell, groupCopy *Copy, fileIndex uint16) {
 	if fileIndex == resource.SealFileIndex { // this condition is inlined
-		m.deleteSealWithoutLocks(cell, groupCopy)
+		s.deleteSealWithoutLocks(cell, groupCopy)
 	}
 }
 
-func (m *Master) deleteSealWithoutLocks(cell arena.Cell, groupCopy *Copy) {
-	if groupCopy.flags&isSealed != 0 && !m.Table.HasFile(cell, sealFile) && !m.IsPartial(cell) {
-		m.deleteSeal(cell, groupCopy)
+func (s *Seals) deleteSealWithoutLocks(cell arena.Cell, groupCopy *Copy) {
+	if groupCopy.flags&isSealed != 0 && !s.Table.HasFile(cell, sealFile) && !s.host.IsPartial(cell) {
+		s.deleteSeal(cell, groupCopy)
 	}
 }
 
-func (m *Master) deleteSeal(cell arena.Cell, groupCopy *Copy) {
+func (s *Seals) deleteSeal(cell arena.Cell, groupCopy *Copy) {
 	if groupCopy.flags&isSealed != 0 {
-		delete(m.seals, cell)
+		delete(s.filters, cell)
 		groupCopy.flags &^= isSealed
-		m.Cells.ReserveHeap(-sealCells)
+		s.Cells.ReserveHeap(-sealCells)
 	}
 }

@@ -155,10 +155,10 @@ func (m *Master) freeze(current *transition) {
 		return
 	}
 	groupCopy.State, current.outgoing.frozenAt = Frozen, m.Now
-	m.retrySilentWaitsOf(m.GetReference(groupCopy))
+	m.Parked.retrySilentWaitsOf(m.GetReference(groupCopy))
 	current.outgoing.cursor = m.Table.NewGroupCursor(current.cell, m.GetIndexLimit(m.Groups.Get(groupCopy.Group)))
 	if groupCopy.flags&isSealed != 0 {
-		network.Send(m.Network, current.peer, peer.SealCopy{Reference: m.GetReference(groupCopy), Filter: m.seals[current.cell]})
+		network.Send(m.Network, current.peer, peer.SealCopy{Reference: m.GetReference(groupCopy), Filter: m.Seals.filters[current.cell]})
 	}
 	m.continueExport(current)
 }
@@ -186,10 +186,10 @@ func (m *Master) continueExport(current *transition) {
 		m.sendCommit(current)
 		return
 	}
-	if m.canEndTransfer(current) {
+	if m.Backups.canEndTransfer(current) {
 		m.sendTransferEnd(current)
 	} else {
-		m.exported = append(m.exported, current)
+		m.Backups.exported = append(m.Backups.exported, current)
 	}
 }
 
@@ -216,7 +216,7 @@ func (m *Master) exportEntries(current *transition) []byte {
 		current.noteValues(&m.entry)
 		current.addOwner(m.entry.Owner)
 		if m.entryWriter.Append(&m.entry); m.entry.Value != nil {
-			m.revokeExportedBackup(current, &m.entry)
+			m.Backups.revokeExportedBackup(current, &m.entry)
 		}
 	}
 	return m.entryWriter.TakePayload()

@@ -10,9 +10,11 @@ import (
 // A demoted master's copy may have been taken over. Until it learns of that, the copy is harmless: the users
 // ignore its generation, and the directory names it to nobody. It must only never be reported to a new directory.
 
-type supersededState struct {
-	// doubts has the shards that have moved before the node knew all takeovers of their last directory.
-	doubts map[int]doubt
+// Doubts is the part of a master that knows which of its copies may have been taken over.
+type Doubts struct {
+	*node.Node
+	// byShard has the shards that have moved before the node knew all takeovers of their last directory.
+	byShard map[int]doubt
 }
 
 type doubt struct {
@@ -24,20 +26,20 @@ type doubt struct {
 }
 
 // GetDoubtedDirectory returns the former directory of a shard whose answer would keep the node's copies there, or zero.
-func (m *Master) GetDoubtedDirectory(shardIndex int) (directory view.MemberID, epoch uint32) {
-	return m.superseded.doubts[shardIndex].directory, m.superseded.doubts[shardIndex].movedEpoch
+func (d *Doubts) GetDoubtedDirectory(shardIndex int) (directory view.MemberID, epoch uint32) {
+	return d.byShard[shardIndex].directory, d.byShard[shardIndex].movedEpoch
 }
 
 // ResolveDoubt precedes the reports for a shard. A frame that a directory sends after it has lost the shard follows all its news of takeovers.
-func (m *Master) ResolveDoubt(shardIndex int) {
-	switch current := m.superseded.doubts[shardIndex]; {
+func (d *Doubts) ResolveDoubt(shardIndex int) {
+	switch current := d.byShard[shardIndex]; {
 	case current.directory == 0:
-	case !m.Network.HasReceivedUpTo(current.directory, current.movedEpoch):
-		m.superseded.doubts[shardIndex] = doubt{discardedEpoch: current.movedEpoch}
+	case !d.Network.HasReceivedUpTo(current.directory, current.movedEpoch):
+		d.byShard[shardIndex] = doubt{discardedEpoch: current.movedEpoch}
 	case current.discardedEpoch == 0:
-		delete(m.superseded.doubts, shardIndex)
+		delete(d.byShard, shardIndex)
 	default:
-		m.superseded.doubts[shardIndex] = doubt{discardedEpoch: current.discardedEpoch}
+		d.byShard[shardIndex] = doubt{discardedEpoch: current.discardedEpoch}
 	}
 }
 
@@ -57,17 +59,17 @@ func (m *Master) abortAnyMigration(cell arena.Cell) {
 }
 
 // PrepareView precedes the node's move to next.
-func (m *Master) PrepareView(next *view.View) {
-	for index, shard := range m.View.Shards {
+func (d *Doubts) PrepareView(next *view.View) {
+	for index, shard := range d.View.Shards {
 		if shard == next.Shards[index] {
 			continue
 		}
 		// The owner of a skipped term may have inherited the shard, and have taken groups over without the node's report.
-		mayHaveSkippedTerm := next.GetBackup(index).PreviousEpoch > m.View.Epoch
-		if m.ResolveDoubt(index); mayHaveSkippedTerm && m.IsDemotedBefore(next) {
-			m.superseded.doubts[index] = doubt{discardedEpoch: next.Epoch}
-		} else if !m.KnowsTakeoversOf(shard.Owner, next) {
-			m.superseded.doubts[index] = doubt{m.superseded.doubts[index].discardedEpoch, next.Epoch, shard.Owner}
+		mayHaveSkippedTerm := next.GetBackup(index).PreviousEpoch > d.View.Epoch
+		if d.ResolveDoubt(index); mayHaveSkippedTerm && d.IsDemotedBefore(next) {
+			d.byShard[index] = doubt{discardedEpoch: next.Epoch}
+		} else if !d.KnowsTakeoversOf(shard.Owner, next) {
+			d.byShard[index] = doubt{d.byShard[index].discardedEpoch, next.Epoch, shard.Owner}
 		}
 	}
 }
@@ -81,12 +83,12 @@ func (m *Master) PrepareReport(cell arena.Cell) (generation uint64, mayHaveValue
 	if current := m.transitions[cell]; current != nil && current.isUnreported() {
 		current.outgoing.isUnreported = false
 	}
-	groupCopy, current := m.GetCopy(cell), m.claims.byCopy[cell]
+	groupCopy, current := m.GetCopy(cell), m.Claims.byCopy[cell]
 	reference := m.GetReference(groupCopy)
 	if groupCopy.flags&keepsValues != 0 {
 		return reference.Generation, true
 	}
-	if node.GetEpoch(reference.Generation) < m.superseded.doubts[m.GetShardIndex(reference.Hash)].discardedEpoch {
+	if node.GetEpoch(reference.Generation) < m.Doubts.byShard[m.GetShardIndex(reference.Hash)].discardedEpoch {
 		m.abortAnyMigration(cell)
 		m.deleteCopy(cell)
 		return 0, false

@@ -107,7 +107,7 @@ func (m *Master) endTransition(cell arena.Cell, result MigrationResult) {
 		m.Counters.OutgoingCells -= ended.outgoing.offeredCells + ended.reservedCells
 		ended.outgoing.Finish(result)
 	}
-	m.listIfIdle(cell, m.GetCopy(cell))
+	m.Idle.listIfIdle(cell, m.GetCopy(cell))
 }
 
 // CanResumeTransfers reports whether ResumeTransfers has work.
@@ -187,7 +187,7 @@ func (m *Master) handleSealCopy(_ view.MemberID, message peer.SealCopy) {
 	}
 	if current.rebuild != nil {
 		current.rebuild.otherCells = sealCells
-		m.wakeParked(&current.rebuild.parked)
+		m.Parked.wakeParked(&current.rebuild.parked)
 	}
 	switch groupCopy := m.GetCopy(current.cell); {
 	case groupCopy.State == measuring:
@@ -195,7 +195,7 @@ func (m *Master) handleSealCopy(_ view.MemberID, message peer.SealCopy) {
 		m.stopImport(current)
 	default:
 		previousLength := m.Cells.Len()
-		m.storeSeal(current.cell, groupCopy, message.Filter)
+		m.Seals.storeSeal(current.cell, groupCopy, message.Filter)
 		m.chargeImport(current, groupCopy, previousLength)
 	}
 }
@@ -211,11 +211,11 @@ func (m *Master) chargeImport(current *transition, groupCopy *Copy, previousLeng
 // finishImport protects the value blocks that a copy has received, and has its locks of dead nodes purged.
 func (m *Master) finishImport(current *transition) {
 	if current.hasValues {
-		m.protectValues(current.cell)
-		m.backupScan.isDue = true
+		m.Claims.protectValues(current.cell)
+		m.Backups.scan.isDue = true
 	}
 	if slices.ContainsFunc(current.owners, func(id view.MemberID) bool { return !m.IsAlive(id) }) {
-		m.requirePurge()
+		m.Purger.requirePurge()
 	}
 }
 
@@ -228,15 +228,15 @@ func (m *Master) activate(current *transition, generation uint64) {
 	}
 	groupCopy.State = Active
 	if generation != groupCopy.generation.Load() {
-		m.deleteClaim(current.cell) // as the directory has done
+		m.Claims.deleteClaim(current.cell) // as the directory has done
 	}
 	groupCopy.generation.Store(generation)
 	m.finishImport(current)
-	m.deleteSealIfUnused(current.cell, groupCopy, resource.SealFileIndex)
+	m.Seals.deleteSealIfUnused(current.cell, groupCopy, resource.SealFileIndex)
 	m.chargeCopy(current.cell, groupCopy, previousLength)
 	if aborted := m.Delegator.findTerm(current.cell, groupCopy); aborted != nil {
 		aborted.IsEnding = true // the announcement ends the delegations
-		m.wakeParked(&aborted.parked)
+		m.Parked.wakeParked(&aborted.parked)
 	}
 	for current.queues.Len() > 0 {
 		if queue := current.queues.Pop(); m.Cells.HasWorkBudget() {
@@ -246,5 +246,5 @@ func (m *Master) activate(current *transition, generation uint64) {
 		}
 	}
 	m.endTransition(current.cell, MigrationAborted)
-	m.attemptReadOnly(current.cell, 0)
+	m.Claims.attemptReadOnly(current.cell, 0)
 }

@@ -12,28 +12,28 @@ import (
 // uses the group itself. Otherwise its silence would stop all of those locks.
 
 // observeOwnTry precedes a try-lock of the node's own clients in such a cluster.
-func (m *Master) observeOwnTry(cell arena.Cell, groupCopy *Copy, request *peer.Acquisition) {
+func (c *Claims) observeOwnTry(cell arena.Cell, groupCopy *Copy, request *peer.Acquisition) {
 	if request.Items[request.ItemCount-1].Kind != resource.Open {
 		return
 	}
-	narrowedAt := &m.findOrAddCounter(cell).narrowedAt[peer.DomainWrites]
-	if m.GetElapsed(*narrowedAt) > narrowingInterval && m.usesTreeNames(groupCopy) {
-		*narrowedAt = placement.ToShortTick(m.Now)
-		m.narrowTreeClaim(cell, groupCopy)
-		m.scheduleReadOnly(cell, 0) // the service lease may only follow this request
+	narrowedAt := &c.findOrAddCounter(cell).narrowedAt[peer.DomainWrites]
+	if c.GetElapsed(*narrowedAt) > narrowingInterval && c.usesTreeNames(groupCopy) {
+		*narrowedAt = placement.ToShortTick(c.Now)
+		c.narrowTreeClaim(cell, groupCopy)
+		c.scheduleReadOnly(cell, 0) // the service lease may only follow this request
 	}
 }
 
-func (m *Master) usesTreeNames(groupCopy *Copy) bool {
-	group := m.Groups.Get(groupCopy.Group)
-	return group.Location != 0 && m.Groups.HasTreeNames(group)
+func (c *Claims) usesTreeNames(groupCopy *Copy) bool {
+	group := c.Groups.Get(groupCopy.Group)
+	return group.Location != 0 && c.Groups.HasTreeNames(group)
 }
 
 // narrowTreeClaim reports whether the copy then has a claim that is not being widened.
-func (m *Master) narrowTreeClaim(cell arena.Cell, groupCopy *Copy) bool {
-	if m.claims.byCopy[cell] == nil && groupCopy.CellCount <= maxScannedCells && m.hasScanBudget() {
-		m.narrowClaim(cell, groupCopy, 1<<peer.DomainWrites)
+func (c *Claims) narrowTreeClaim(cell arena.Cell, groupCopy *Copy) bool {
+	if c.byCopy[cell] == nil && groupCopy.CellCount <= maxScannedCells && c.hasScanBudget() {
+		c.narrowClaim(cell, groupCopy, 1<<peer.DomainWrites)
 	}
-	current := m.claims.byCopy[cell]
+	current := c.byCopy[cell]
 	return current != nil && !current.isAwaited()
 }

@@ -17,14 +17,14 @@ func (m *Master) handleUpdate(sender view.MemberID, message peer.Update) {
 		return
 	}
 	network.Send(m.Network, sender, peer.Updated{LockAddress: message.LockAddress})
-	m.dropParked(sender, message.LockAddress)
+	m.Parked.dropParked(sender, message.LockAddress)
 	if m.partialCount > 0 {
 		m.retryBehindHolders(cell)
 	}
 	previousLength := m.Cells.Len()
 	if lockCell := m.prepareDowngradeOrRelease(cell, sender, message.LockAddress, message.ValueChange); lockCell != 0 {
 		if m.Table.Downgrade(lockCell, message.Mode); m.Table.HasValues() {
-			m.sendMissingBackup(m.Table.GetLock(lockCell).GetResource())
+			m.Backups.sendMissingBackup(m.Table.GetLock(lockCell).GetResource())
 		}
 	}
 	m.chargeCopy(cell, groupCopy, previousLength)
@@ -40,7 +40,7 @@ func (m *Master) handleRelease(sender view.MemberID, message *peer.Release) {
 		timing = network.Immediate
 	}
 	confirmation.Put(m.Network.Allocate(sender, network.Reply, timing, confirmation.Len()))
-	m.dropParked(sender, message.LockAddress)
+	m.Parked.dropParked(sender, message.LockAddress)
 	previousLength := m.Cells.Len()
 	if lockCell := m.prepareDowngradeOrRelease(cell, sender, message.LockAddress, message.ValueChange); lockCell != 0 {
 		m.releaseLock(cell, groupCopy, lockCell)
@@ -55,14 +55,14 @@ func (m *Master) prepareDowngradeOrRelease(
 	cell arena.Cell, owner view.MemberID, address peer.LockAddress, change peer.ValueChange,
 ) arena.Cell {
 	m.Activity.Master.Count++
-	if len(m.parked.forSilentHolders) > 0 && m.Network.IsSilent(owner) {
-		m.retrySilentWaitsOf(address.Reference)
+	if len(m.Parked.forSilentHolders) > 0 && m.Network.IsSilent(owner) {
+		m.Parked.retrySilentWaitsOf(address.Reference)
 	}
 	lockCell := m.Table.FindLock(cell, owner, address.LockID)
 	if lockCell != 0 && change.IsChanged {
 		m.Table.SetValue(m.Table.GetLock(lockCell), change.Value)
 		if change.Value != nil {
-			m.protectValues(cell)
+			m.Claims.protectValues(cell)
 		}
 	}
 	return lockCell
@@ -81,9 +81,9 @@ func (m *Master) releaseLock(cell arena.Cell, groupCopy *Copy, lockCell arena.Ce
 		}
 	}
 	if m.Table.Release(lockCell); m.Table.HasValues() {
-		m.sendMissingBackup(target)
+		m.Backups.sendMissingBackup(target)
 	}
-	m.deleteSealIfUnused(cell, groupCopy, fileIndex)
+	m.Seals.deleteSealIfUnused(cell, groupCopy, fileIndex)
 }
 
 func (m *Master) handleAcknowledge(sender view.MemberID, message peer.Acknowledge) {

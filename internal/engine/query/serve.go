@@ -50,7 +50,7 @@ func (s *Service) handleQueryMaster(_ view.MemberID, message peer.QueryMaster) {
 	case groupCopy == nil || action != peer.ActionDump && !s.master.IsStable(cell),
 		message.Range != nil && s.master.IsPartial(cell):
 		s.endQuery(id, peer.QueryRetry)
-	case s.master.IsInChild(cell, message.File):
+	case s.master.Seals.IsInChild(cell, message.File):
 		// A replay may yet move the absent user's locks into the child.
 		absentNode := s.findNodeNumber(s.master.GetAbsentUser(cell))
 		network.Send(s.Network, id.Origin, peer.QueryEnd{Token: id.Token, Result: peer.QueryRedirected, AbsentNode: absentNode})

@@ -51,13 +51,13 @@ func (r *Rebalancer) PollHandover() bool {
 	case state.hasSkipped && r.canAwaitSilentMembers():
 	case state.foundCount > 0 && state.hasNewRejecter:
 	case state.hasSkipped && state.foundCount < state.previousFoundCount && !r.Network.HasSilentServers():
-	case state.passCount == 0, (state.foundCount > 0 || r.master.HasNewValues) && state.passCount < maxHandoverPassCount:
+	case state.passCount == 0, (state.foundCount > 0 || r.master.Claims.HasNewValues) && state.passCount < maxHandoverPassCount:
 		state.passCount++
 	default:
 		return true
 	}
 	*state = handoverState{isScanning: true, passCount: state.passCount, scannedAt: r.Now, previousFoundCount: state.foundCount}
-	r.master.HasNewValues = false
+	r.master.Claims.HasNewValues = false
 	return false
 }
 

@@ -45,7 +45,7 @@ func New(host *node.Node, r *requester.Requester, m *master.Master, d *directory
 // ApplyView moves the node and its roles to a later view that contains it.
 func (r *Recovery) ApplyView(next *view.View) {
 	previous, previousServiceEpoch := r.View, r.ServiceEpoch
-	r.master.PrepareView(next)
+	r.master.Doubts.PrepareView(next)
 	r.requester.UnsentStores.PrepareView(next)
 	hasRemoved := r.SetView(next)
 	r.Loads.SetMembers(next.Members)
@@ -104,7 +104,7 @@ func (r *Recovery) Continue() {
 // It is at least one while the node has other work for a change of view.
 func (r *Recovery) CountRecovering() int {
 	count := r.directory.CountRecovering()
-	if r.directory.IsScanningForOrphans() || r.reporter.isScanning() || r.master.IsPurging() || r.requester.IsRelocating() {
+	if r.directory.IsScanningForOrphans() || r.reporter.isScanning() || r.master.Purger.IsPurging() || r.requester.IsRelocating() {
 		return max(count, 1)
 	}
 	return count

@@ -92,7 +92,7 @@ func (r *reporter) addRequest(sender view.MemberID, message peer.ReportRequest) 
 	}
 	r.requests, added.doubts = append(r.requests, added), make(map[view.MemberID]uint32)
 	for _, index := range added.shardIndexes {
-		if directory, epoch := r.master.GetDoubtedDirectory(index); added.doubts[directory] < epoch {
+		if directory, epoch := r.master.Doubts.GetDoubtedDirectory(index); added.doubts[directory] < epoch {
 			added.doubts[directory] = epoch
 			r.Network.RequestAcknowledgement(directory)
 		}
@@ -128,7 +128,7 @@ func (r *reporter) startRequest(started *request) {
 	started.doubts = nil
 	for _, index := range started.shardIndexes {
 		if r.View.Shards[index] == started.shard {
-			r.master.ResolveDoubt(index)
+			r.master.Doubts.ResolveDoubt(index)
 		}
 	}
 	r.startPass(started, store.Scan{}, 0)

@@ -42,7 +42,7 @@ var mutations = []mutation{
 	{"epoch of a report", "directory/shard.go", "d.GetShard(message.Hash) != (view.Shard{Owner: d.Self, Epoch: message.ShardEpoch}) || ", ""},
 	{"rebuild waits for every user", "master/rebuild.go", "return id == sender", "return id >= sender"},
 	{"memory check of an unmeasured rebuild", "master/rebuild.go", "case current.rebuild == nil:", "case true:"},
-	{"purge before a request", "master/acquire.go", " || !m.purgeFile(cell, message.File)", ""},
+	{"purge before a request", "master/acquire.go", " || !m.Purger.purgeFile(cell, message.File)", ""},
 	{"ticket sort", "master/transition.go", "waiters.Push(entry.Ticket, lockCell)", "waiters.Push(uint64(lockCell), lockCell)"},
 	{"queue order in a migration", "locktable/transfer.go", "cell = waiter.Parent", ""},
 	{"ticket disclosure rule", "locktable/grant.go", "unsafeModes.ConflictsWith(mode)", "unsafeModes.ConflictsWith(resource.NL)"},
@@ -67,9 +67,9 @@ var mutations = []mutation{
 	{"discard on shard move", "master/viewchange.go", "case hasShardMoved && groupCopy.State != Active,", "case hasShardMoved && false,"},
 	{"commit compare-and-swap", "directory/entry.go", "entry.generation.Load() == reference.Generation", "entry != nil"},
 	{"freeze of the source", "master/acquire.go", "cell, groupCopy := m.FindActiveCopy(reference)", "cell, groupCopy := m.findCopy(reference)"},
-	{"purge after an activation", "master/transition.go", "m.requirePurge()", ""},
+	{"purge after an activation", "master/transition.go", "m.Purger.requirePurge()", ""},
 	{"lookups after skipped views", "recovery/recovery.go", "next.Epoch > previous.Epoch+1", "false"},
-	{"value invalidation at a death", "master/viewchange.go", "m.Table.SetValue(lock, nil)", ""},
+	{"value invalidation at a death", "master/purge.go", "p.Table.SetValue(lock, nil)", ""},
 	{"value proof in a rebuild", "requester/collect.go", "if entry.Mode.ConflictsWith(resource.PW) {", "if true {"},
 	{"value reservation", "locktable/value.go", "kind, hasWriter &&", "kind, hasWriter && false &&"},
 	{"age of a deadlock's edges", "deadlock/probe.go", "search.MinAge = min(search.MinAge, d.Now-current.startedAt)", "search.MinAge = time.Hour"},
@@ -83,8 +83,8 @@ var mutations = []mutation{
 	{"range passes the waiters that its owner blocks", "locktable/rangesearch.go", "return !s.passed.contains(waiter.node)", "return true"},
 	{"range owner includes the session", "locktable/rangerecords.go", " | ownerKey(session)<<32", ""},
 	{"probe checks the overlap", "locktable/rangeblockers.go", "holderClass, s.search.request, skips", "holderClass, claim{last: lastTicket, mode: s.origin.mode}, skips"},
-	{"seal keeps the present files", "master/seal.go", "m.Table.EachLeaf(cell, filter.Add)", ""},
-	{"sealed fragment redirects", "master/seal.go", "len(file.Leaf) > 0 && m.IsInChild(cell, file)", "false"},
+	{"seal keeps the present files", "master/seal.go", "s.Table.EachLeaf(cell, filter.Add)", ""},
+	{"sealed fragment redirects", "master/seal.go", "len(file.Leaf) > 0 && s.IsInChild(cell, file)", "false"},
 	{"seal outlasts the children", "requester/seal.go", "held.childCount == 0 && ", ""},
 	{"carrier takes a number for each member", "master/acquire.go", "acquisition.Options.CountSequences()", "1"},
 	{"carrier outlasts its members", "requester/combine.go", "case member.has(lockReleasing):", "case member.isHeld() || member.has(lockReleasing):"},
@@ -94,16 +94,16 @@ var mutations = []mutation{
 	{"claim is a compare-and-swap", "directory/takeover.go", "if entry == nil || !d.canChange(message.Hash) || message.ShardEpoch != d.GetShard(message.Hash).Epoch {", "if entry == nil {\nnetwork.Send(d.Network, sender, peer.Claimed{Reference: message.Reference, Token: message.Token})"},
 	{"commit resets the claim", "directory/lookup.go", "d.deleteClaim(groupCell)", ""},
 	{"own write needs a claim", "master/claim.go", "!resource.PR.Covers(item.Mode) || ", ""},
-	{"own read that may wait needs a claim", "master/claim.go", "!m.Table.IsReadable(", "false && m.Table.IsReadable("},
+	{"own read that may wait needs a claim", "master/claim.go", "!c.Table.IsReadable(", "false && c.Table.IsReadable("},
 	{"own read needs the service lease", "node/demotion.go", "n.Now < n.ServiceLeaseDeadline && ", ""},
-	{"service lease covers no older generation", "master/claim.go", "= !m.HasServiceLease(epoch)", "= !m.HasServiceLease(max(epoch, m.View.Epoch))"},
+	{"service lease covers no older generation", "master/claim.go", "= !c.HasServiceLease(epoch)", "= !c.HasServiceLease(max(epoch, c.View.Epoch))"},
 	{"service lease covers no older delegation", "requester/delegation.go", "d.HasServiceLease(held.epoch)", "d.HasServiceLease(d.GetOwnVersion())"},
 	{"claim includes the seal", "master/partial.go", "case len(request.File.Leaf) > 0 && ", "case false && "},
 	{"partial copy obeys the claim", "master/partial.go", "state.bound.MayConflict(request.File.Index, item.Kind, mode) || ", ""},
 	{"partial copy grants no write", "intent/intent.go", "if resource.PR.Covers(mode) {", "if true {"},
 	{"partial copy suspends its queues", "master/listener.go", "return (*Master)(l).IsPartial(group)", "return false"},
 	{"takeover restarts after a death", "master/viewchange.go", "slices.ContainsFunc(current.owners, isDead)", "false"},
-	{"doubtful copy is not reported", "master/superseded.go", "!m.Network.HasReceivedUpTo(current.directory, current.movedEpoch):", "false:"},
+	{"doubtful copy is not reported", "master/superseded.go", "!d.Network.HasReceivedUpTo(current.directory, current.movedEpoch):", "false:"},
 	{"orphans wait for all reports", "directory/orphan.go", " && d.getShard(d.Groups.Get(groupCell).Hash).isComplete {", " {"},
 }
 
@@ -120,7 +120,7 @@ var replayMutations = []mutation{
 // overlapMutations are caught by TestSeedsWithOverlappingFaults, some only in more seeds than CI runs, and by a script.
 var overlapMutations = []mutation{
 	{"adopted lock has the requested mode", "master/replay.go", "!lock.Mode.Covers(item.Mode) {", "!item.Mode.IsValid() {"},
-	{"later lookup drops a parked request", "master/lookup.go", "m.dropParkedLookup(&message.LookupID, reference)", ""},
+	{"later lookup drops a parked request", "master/lookup.go", "m.Parked.dropParkedLookup(&message.LookupID, reference)", ""},
 }
 
 // rackMutations are caught by a script or by TestSeedsWithRacks.
@@ -153,26 +153,26 @@ var rackMutations = []mutation{
 	{"creation needs a copy or all reports", "directory/lookup.go", "entry == nil && !shard.mayHide():", "entry == nil:"},
 	{"unreported copy is rebuilt", "directory/shard.go", "\t\tentry.master = 0\n", ""},
 	{"frozen value replaces a lost commit", "directory/shard.go", "case generation > message.MasterGeneration && ", "case false && "},
-	{"skipped term is doubted", "master/superseded.go", "mayHaveSkippedTerm && m.IsDemotedBefore(next)", "mayHaveSkippedTerm && false"},
+	{"skipped term is doubted", "master/superseded.go", "mayHaveSkippedTerm && d.IsDemotedBefore(next)", "mayHaveSkippedTerm && false"},
 	{"takeover follows a held creation", "directory/takeover.go", "if d.results.hasResult(", "if false && d.results.hasResult("},
 	{"takeover waits for all reports", "directory/takeover.go", "!d.getShard(hash).isComplete || ", ""},
 }
 
 // intentMutations are caught by a script or by TestSeedsWithRackTakeovers.
 var intentMutations = []mutation{
-	{"claim covers the master's rack", "master/claim.go", "if !intent.IsBounded(&current.Confirmed, demand.Intents) {", "if owner != m.Self && current != readOnlyClaim {"},
+	{"claim covers the master's rack", "master/claim.go", "if !intent.IsBounded(&current.Confirmed, demand.Intents) {", "if owner != c.Self && current != readOnlyClaim {"},
 	{"outsider's write needs a claim", "master/claim.go", "demand.Intents) {", "demand.Intents) || demand.Intents == intent.OfOutsider {"},
 	{"read of the rack needs a claim", "intent/record.go", "kinds = d.Locks", ""},
 	{"narrowing keeps the rack's locks", "locktable/readable.go", "slots.Add(file.getIndex(), resource.Kind(kind))", "_ = kind"},
-	{"read-only claim needs a scan", "master/readonly.go", " || m.findWrittenSlots(cell, groupCopy) != (peer.Slots{})", " || peer.IntentCount == 0"},
-	{"other user needs the service lease", "master/claim.go", "= !m.HasServiceLease(epoch)", "= owner == m.Self && !m.HasServiceLease(epoch)"},
+	{"read-only claim needs a scan", "master/readonly.go", " || c.findWrittenSlots(cell, groupCopy) != (peer.Slots{})", " || peer.IntentCount == 0"},
+	{"other user needs the service lease", "master/claim.go", "= !c.HasServiceLease(epoch)", "= owner == c.Self && !c.HasServiceLease(epoch)"},
 	{"claim is of one shard term", "directory/takeover.go", " || message.ShardEpoch != d.GetShard(message.Hash).Epoch", ""},
 	{"claim ends with the next master's service", "directory/entry.go", "entry.state != entryMastered && state == entryMastered", "false"},
 	{"only a demoted user is omitted", "intent/intent.go", " && member.IsDemoted()", ""},
 	{"missing user is not told the master", "master/lookup.go", " || m.lacksUser(cell, message.Requester)", ""},
 	{"rack's delegate uses every slot", "locktable/readable.go", "return peer.AllSlots()", ""},
 	{"rack's delegation needs a claim", "intent/record.go", " || d.IsDelegation && intent == peer.DomainLocks", ""},
-	{"replay in a child needs a claim", "master/claim.go", "return m.isChild(cell) || ", "return "},
+	{"replay in a child needs a claim", "master/claim.go", "return c.host.isChild(cell) || ", "return "},
 }
 
 // valueMutations are caught by TestSeedsWithValues.
@@ -189,12 +189,12 @@ var valueMutations = []mutation{
 
 // backupMutations are caught by a script or by TestSeedsWithValuesAndRestarts.
 var backupMutations = []mutation{
-	{"writer waits for the revocation", "master/revocation.go", " && m.Network.HasProcessed(awaited.member, awaited.offset)", ""},
+	{"writer waits for the revocation", "master/revocation.go", " && b.Network.HasProcessed(awaited.member, awaited.offset)", ""},
 	{"revocation deletes the backup", "requester/backup.go", "b.deleteBackup(cell)\n\t\treturn", "return"},
-	{"migration waits for the revocation", "master/source.go", "if m.canEndTransfer(current) {", "if true {"},
+	{"migration waits for the revocation", "master/source.go", "if m.Backups.canEndTransfer(current) {", "if true {"},
 	{"backup is of the last generation", "requester/backup.go", "backup.generation.Load() == job.supersededGeneration", "true"},
 	{"demotion ends a backup", "requester/backup.go", " && backup.demotedEpoch == b.View.FindMember(b.Self).DemotedEpoch", ""},
-	{"no backup beside a writer", "master/backup.go", " || m.Table.HasWriter(target)", ""},
+	{"no backup beside a writer", "master/backup.go", " || b.Table.HasWriter(target)", ""},
 }
 
 // workerMutations are caught by a script or by TestSeedsWithWorkers.
