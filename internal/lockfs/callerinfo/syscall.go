@@ -12,10 +12,12 @@ const runningCallerTimeout = 10 * time.Second
 // ReadCallArguments returns the system call in which the thread waits for a reply. It needs the permission of
 // ptrace(2), which root has.
 func ReadCallArguments(threadID uint32) (number int, arguments [6]uint64, isKnown bool) {
-	const pollInterval = 20 * time.Microsecond
+	const immediateCount, pollInterval = 8, 20 * time.Microsecond
 	content := ReadFile(threadID, "syscall")
-	for start := time.Now(); content == "running\n" && time.Since(start) < runningCallerTimeout; {
-		time.Sleep(pollInterval)
+	for start, readCount := time.Now(), 1; content == "running\n" && time.Since(start) < runningCallerTimeout; readCount++ {
+		if readCount > immediateCount { // The thread usually sleeps within microseconds, and the timer can take a millisecond.
+			time.Sleep(pollInterval)
+		}
 		content = ReadFile(threadID, "syscall")
 	}
 	return ParseCallArguments(content)

@@ -2,7 +2,6 @@ package callerinfo
 
 import (
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -58,10 +57,7 @@ func readReusedThreadFile(slot *atomic.Pointer[threadFile], threadID uint32, fil
 		file = &threadFile{threadID, fileName, descriptor}
 	}
 	var buffer [threadFileBytes]byte
-	length, err := unix.Read(file.descriptor, buffer[:])
-	if err == nil {
-		_, err = unix.Seek(file.descriptor, 0, io.SeekStart)
-	}
+	length, err := unix.Pread(file.descriptor, buffer[:], 0)
 	if err != nil {
 		file.close()
 		return "", false

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -88,6 +89,7 @@ type Server struct {
 	handler Handler
 
 	idleWorkerCount, unfinishedCount atomic.Int32
+	polling                          pollPolicy
 	// readGate is held shared from the read of a request until it is in active.
 	readGate    sync.RWMutex
 	isStopped   bool   // guarded by readGate
@@ -166,7 +168,7 @@ func (s *Server) startWorker(request Request) {
 				}
 			}
 			var err error
-			if request, err = s.waitForRequest(buffers[:bufferBytes]); err != nil {
+			if request, err = s.waitForRequest(buffers[:bufferBytes], request != nil); err != nil {
 				s.finish(err)
 				return
 			}
@@ -186,24 +188,49 @@ func (s *Server) tryBecomeIdle() bool {
 	return false
 }
 
-func (s *Server) waitForRequest(buffer []byte) (Request, error) {
-	for {
-		s.readGate.RLock()
-		request, err := s.readRequest(buffer)
-		s.readGate.RUnlock()
-		if err == nil {
+func (s *Server) waitForRequest(buffer []byte, mayPoll bool) (Request, error) {
+	for ; ; mayPoll = false {
+		request, err := s.tryRead(buffer)
+		hasPolled := errors.Is(err, unix.EAGAIN) && mayPoll && s.polling.tryBegin()
+		if hasPolled {
+			request, err = s.pollDevice(buffer)
+		}
+		if err == nil || hasPolled {
 			// One event can stand for several requests. This wakes another worker if any is left.
-			return request, unix.EpollCtl(s.epoll, unix.EPOLL_CTL_MOD, int(s.device),
-				&unix.EpollEvent{Events: pollEvents})
+			if err := s.setEvents(pollEvents); err != nil {
+				return nil, err
+			}
 		}
 		if !errors.Is(err, unix.EAGAIN) {
-			return nil, err
+			return request, err
 		}
 		var events [1]unix.EpollEvent
 		if _, err := unix.EpollWait(s.epoll, events[:], -1); err != nil && !errors.Is(err, unix.EINTR) {
 			return nil, err
 		}
 	}
+}
+
+func (s *Server) setEvents(events uint32) error {
+	return unix.EpollCtl(s.epoll, unix.EPOLL_CTL_MOD, int(s.device), &unix.EpollEvent{Events: events})
+}
+
+// pollDevice follows pollPolicy.tryBegin. No request wakes a worker until the caller has restored pollEvents.
+func (s *Server) pollDevice(buffer []byte) (request Request, err error) {
+	startTime := time.Now()
+	_ = s.setEvents(unix.EPOLLET) // After a failure another worker competes for the request.
+	isInTime := true
+	for err = unix.EAGAIN; errors.Is(err, unix.EAGAIN) && isInTime; isInTime = time.Since(startTime) < pollTimeout {
+		request, err = s.tryRead(buffer)
+	}
+	s.polling.end(isInTime)
+	return request, err
+}
+
+func (s *Server) tryRead(buffer []byte) (Request, error) {
+	s.readGate.RLock()
+	defer s.readGate.RUnlock()
+	return s.readRequest(buffer)
 }
 
 // readRequest adds the next request to active, or returns EAGAIN. The caller holds readGate.
