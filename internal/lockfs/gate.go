@@ -68,12 +68,6 @@ func (g *gate) runCounted(isNested bool, task func()) {
 	task()
 }
 
-func (g *gate) countTasks() int {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.taskCount
-}
-
 // getWaitContext returns a child of lifetime that interruptWaits ends.
 func (g *gate) getWaitContext(lifetime context.Context) context.Context {
 	g.mutex.Lock()

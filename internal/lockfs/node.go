@@ -3,6 +3,7 @@ package lockfs
 import (
 	"container/list"
 	"errors"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -365,21 +366,43 @@ func (fs *fileSystem) dropReference(target *node) {
 	closeDescriptor(descriptor)
 }
 
-// trimIdleNodes evicts the idle nodes by which their present number exceeds maxCount. It returns once their revocations have started.
+// trimIdleNodes evicts the idle nodes by which their present number exceeds maxCount. It returns once their revocations have
+// ended, of which at most maxRevokedNodeCount run at a time.
 func (fs *fileSystem) trimIdleNodes(maxCount int) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	isStalled := false
-	for excessCount := fs.idleNodes.Len() - maxCount; excessCount > 0 && fs.idleNodes.Len() > maxCount && !isStalled; excessCount-- {
-		evicted, _ := fs.idleNodes.Back().Value.(*node)
-		descriptor := fs.evictNode(evicted)
-		fs.mutex.Unlock()
-		fs.finishEviction(evicted, descriptor)
-		for start := time.Now(); fs.gate.countTasks() > maxRevokedNodeCount && !isStalled; time.Sleep(freezePollInterval) {
-			isStalled = time.Since(start) > trimTimeout
+	var revoked []*node
+	excessCount := fs.idleNodes.Len() - maxCount
+	for deadline := time.Now().Add(trimTimeout); time.Now().Before(deadline); {
+		previousCount := len(revoked)
+		if revoked = slices.DeleteFunc(revoked, (*node).hasEndedEviction); len(revoked) < previousCount {
+			deadline = time.Now().Add(trimTimeout)
 		}
+		for ; excessCount > 0 && fs.idleNodes.Len() > maxCount && len(revoked) < maxRevokedNodeCount; excessCount-- {
+			evicted, _ := fs.idleNodes.Back().Value.(*node)
+			descriptor := fs.evictNode(evicted)
+			revoked = append(revoked, evicted)
+			fs.mutex.Unlock()
+			fs.finishEviction(evicted, descriptor)
+			fs.mutex.Lock()
+		}
+		if len(revoked) == 0 {
+			return
+		}
+		fs.mutex.Unlock()
+		time.Sleep(shutdownPollInterval)
 		fs.mutex.Lock()
 	}
+}
+
+// hasEndedEviction reports whether the node has no lock, or has been used again. It needs fileSystem.mutex.
+func (n *node) hasEndedEviction() bool {
+	for index := range slotCount {
+		if n.holdsLock(index) {
+			return n.referenceCount > 0 || n.idleElement != nil
+		}
+	}
+	return true
 }
 
 // finishEviction follows evictNode, which has returned descriptor, without the mutex.

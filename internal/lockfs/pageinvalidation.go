@@ -210,10 +210,13 @@ func (fs *fileSystem) releaseData(target *node) {
 		fs.waitForRefreshes(target)
 		fs.mutex.Lock()
 		hasPages, readCount, pageAge := cache.hasPages, cache.pageReadCount, time.Since(cache.lastPageRead)
+		isOpen := target.handleCount > 0
 		fs.mutex.Unlock()
-		if hasPages {
+		if hasPages && isOpen {
 			time.Sleep(minPageLifetime - pageAge)
 			readCount = fs.dropPages(target, allPages, nil)
+		} else if hasPages { // Each read and writeback delays the RELEASE of its handle, and an open waits for the lock.
+			fs.invalidateInode(target, allPages.start, allPages.end)
 		}
 		fs.mutex.Lock()
 		cache.hasPages = readCount != cache.pageReadCount
