@@ -189,6 +189,12 @@ func (fs *fileSystem) startWithReference(target *node, operation func()) <-chan 
 
 // synchronizeSizeUntilDone follows a grant. If the source hangs, it continues in the background once ctx has ended.
 func (fs *fileSystem) synchronizeSizeUntilDone(ctx context.Context, request advisoryRequest) {
+	fs.mutex.Lock()
+	isSubscribed := request.node.sizeBarrier.unsubscribe != nil
+	fs.mutex.Unlock()
+	if !isSubscribed && !request.node.size.history.hasRecord(sizeRecord.isReplaced) {
+		return // synchronizeSizeAfterGrant would do nothing.
+	}
 	finished := fs.startWithReference(request.node, func() { fs.synchronizeSizeAfterGrant(request.from, request.node) })
 	select {
 	case <-finished:

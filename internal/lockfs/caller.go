@@ -42,12 +42,7 @@ func (c caller) isKilled() bool {
 func (c caller) newContext(parent context.Context, isInterruptible bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
 	startTime := time.Now()
-	go func() {
-		select {
-		case <-c.interrupted:
-		case <-ctx.Done():
-			return
-		}
+	watch := &interruptWatch{c.interrupted, func() {
 		if isInterruptible && !c.isKilled() {
 			time.Sleep(minInterruptibleWait - time.Since(startTime))
 		}
@@ -55,8 +50,12 @@ func (c caller) newContext(parent context.Context, isInterruptible bool) (contex
 			time.Sleep(signalPollInterval)
 		}
 		cancel(unix.EINTR)
-	}()
-	return ctx, func() { cancel(nil) }
+	}}
+	interrupts.addWatch(watch)
+	return ctx, func() {
+		interrupts.removeWatch(watch)
+		cancel(nil)
+	}
 }
 
 // waitForChannel waits until done is closed, unless it is nil. It fails if parent ends or the caller is killed.

@@ -143,6 +143,9 @@ func (fs *fileSystem) handleRequest(request fusedev.Request, buffer []byte) (rep
 	} else {
 		err = dispatch()
 	}
+	if request.GetOpcode() == fusedev.OpcodeInterrupt {
+		interrupts.runWatches()
+	}
 	if err == nil {
 		err = fs.finishRequest(request, fusedev.GetReplyError(reply))
 	}
