@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -57,15 +58,20 @@ func (q *dumpQueue) startDumps() {
 		q.queued = slices.Delete(q.queued, 0, 1)
 		q.runningCount++
 		finishDump := func(dump wire.LockDump, err error) {
+			finishCall := func(payload []byte, err error) {
+				call.finish(payload, err)
+				q.runningCount--
+				q.startDumps()
+			}
+			if err == nil && len(dump.Granted)+len(dump.Waiting) == 0 && len(q.queued) == 0 { // A goroutine would cost more than the answer.
+				finishCall(json.Marshal(dump))
+				return
+			}
 			viewer := call.client.getViewer()
 			d.computeAnswer(func(context.Context) (any, error) {
 				viewer.presentEntries(dump.Granted, dump.Waiting)
 				return dump, err
-			}, func(payload []byte, err error) {
-				call.finish(payload, err)
-				q.runningCount--
-				q.startDumps()
-			})
+			}, finishCall)
 		}
 		if request.Command == wire.AdminLocks {
 			d.engine.DumpLocks(request.Lockspace, request.Name, request.Kind, finishDump)

@@ -57,9 +57,12 @@ const legacyStat, legacyAccess = 4, 21
 // Lookup implements fuse.RawFileSystem.
 func (e *enforcer) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	c := e.newCall(cancel, header, false).addChangedName(header.NodeId, name)
-	if hold := e.accessLocks.HoldCached(c.access); hold != nil {
-		defer hold.Release()
-		return e.fileSystem.Lookup(cancel, header, name, out)
+	access := c.access
+	for _, access.IsWrite = range []bool{false, true} { // The locks of a writer exclude more.
+		if hold := e.accessLocks.HoldCached(access); hold != nil {
+			defer hold.Release() //nolint:gocritic // The loop ends here.
+			return e.fileSystem.Lookup(cancel, header, name, out)
+		}
 	}
 	lookUp := func() (status fuse.Status, isMissing bool) {
 		status = e.fileSystem.Lookup(cancel, header, name, out)

@@ -361,11 +361,13 @@ func (c *entryChange) apply() error {
 		if next.parentID != next.parent.id {
 			fs.discardMissingNames(next.parent)
 		}
-		fs.discardOvertakenAttributes(next.parent)
 		if next.child != nil {
 			fs.discardOvertakenAttributes(next.child)
 		}
-		err = errors.Join(err, fs.publishDirectoryChange(next.parent))
+	}
+	for _, parent := range slices.Compact([]*node{first.parent, last.parent}) {
+		fs.discardOvertakenAttributes(parent)
+		err = errors.Join(err, fs.publishDirectoryChange(parent))
 	}
 	return err
 }

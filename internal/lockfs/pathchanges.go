@@ -6,13 +6,14 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	clientsession "github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 // A change of names can bring one file under two path locks, or take a file from under the only name that its holder
@@ -121,29 +122,36 @@ func isSymlink(target *node) bool { return target != nil && target.fileType == u
 // listPathHolders returns the holders of each of targets, apart from those in NL unless the kind is Open. If a silent master hides
 // them, it returns one without a process.
 func (c *pathChange) listPathHolders(targets ...loftlock.Resource) ([][]loftlock.LockEntry, error) {
-	holders, errs := make([][]loftlock.LockEntry, len(targets)), make([]error, len(targets))
-	query := func(index int) {
-		target := targets[index]
-		if target.Name == "" || len(target.Name) > loftlock.MaxNameLength {
-			return
-		}
-		dump, err := c.fs.queryLocks(c.ctx, target)
+	dumps, err := c.queryResources(targets)
+	holders := make([][]loftlock.LockEntry, len(targets))
+	for index, dump := range dumps {
 		if err == nil && dump.DemotedNode != 0 && dump.DemotedNode == dump.MasterNode { // Only a request can tell.
-			if err = c.probeResource(target); errors.Is(err, loftlock.ErrWouldBlock) {
+			if err = c.probeResource(targets[index]); errors.Is(err, loftlock.ErrWouldBlock) {
 				dump.Granted, err = []loftlock.LockEntry{{Mode: loftlock.EX}}, nil
 			}
 		}
-		holders[index], errs[index] = slices.DeleteFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
-			return holder.Mode == loftlock.NL && target.Kind != loftlock.Open || isChangeLock(holder)
-		}), err
+		holders[index] = slices.DeleteFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
+			return holder.Mode == loftlock.NL && targets[index].Kind != loftlock.Open || isChangeLock(holder)
+		})
 	}
-	var queries sync.WaitGroup
-	for index := 1; index < len(targets); index++ {
-		queries.Go(func() { query(index) })
-	}
-	query(0)
-	queries.Wait()
-	return holders, errors.Join(errs...)
+	return holders, err
+}
+
+// queryResources sends its queries in one write. The dump of a name that no lock can have is empty.
+func (c *pathChange) queryResources(targets []loftlock.Resource) (dumps []loftlock.LockDump, err error) {
+	err = c.fs.runQuery(c.ctx, func() error {
+		dumps = make([]loftlock.LockDump, len(targets))
+		var calls []clientsession.AdminCall
+		for index, target := range targets {
+			if target.Name != "" && len(target.Name) <= loftlock.MaxNameLength {
+				calls = append(calls, clientsession.AdminCall{Answer: &dumps[index], Command: wire.AdminRequest{
+					Command: wire.AdminLocks, Lockspace: []byte(target.Lockspace), Name: []byte(target.Name), Kind: clientsession.Kind(target.Kind).ToProtocol(),
+				}})
+			}
+		}
+		return (*clientsession.Client)(c.fs.client).CallAdminBatch(c.ctx, calls...)
+	})
+	return dumps, err
 }
 
 func (c *pathChange) probeResource(target loftlock.Resource) error {
