@@ -60,7 +60,7 @@ func (e *enforcer) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name st
 	access := c.access
 	for _, access.IsWrite = range []bool{false, true} { // The locks of a writer exclude more.
 		if hold := e.accessLocks.HoldCached(access); hold != nil {
-			defer hold.Release() //nolint:gocritic // The loop ends here.
+			defer hold.Release()
 			return e.fileSystem.Lookup(cancel, header, name, out)
 		}
 	}
