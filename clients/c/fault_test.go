@@ -30,6 +30,30 @@ func testHostExit(f *fixture) {
 	}
 }
 
+func testExec(f *fixture) {
+	d := f.startDriver()
+	d.expect(statusOK, "path 0 EX file")
+	d.send("exec 0")
+	f.holdPath("file", loftlock.EX)
+}
+
+func TestJobOfRunConnectsDuringARestart(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, localcluster.Options{}))
+	requireSuccess(t, os.Mkdir(f.getPath("shot"), 0o755))
+	d := f.startDriverCommand(f.newCommand(f.cluster.GetBinary(), "run", "--tree", "shot", "--", compileProgram(t, "tests/driver.c")))
+	d.expect(statusOK, "chdir 0 shot")
+	requireSuccess(t, f.cluster.TerminateNode(hostNode))
+	d.send("connect 0")
+	requireSuccess(t, f.cluster.RestartNode(f.ctx, hostNode))
+	d.expectOutcome(statusOK)
+	// The job's tree lock admits both.
+	d.expect(statusOK, "path 0 PR comp")
+	d.expect(statusOK, "convert 0 EX")
+	d.expect(statusOK, "path 1 PR %s", f.getPath("shot"))
+	d.expect(statusOK, "convert 1 EX")
+}
+
 func testSignaledHelper(f *fixture) {
 	d := f.startDriver()
 	d.expect(statusOK, "path 0 EX file")

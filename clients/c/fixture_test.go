@@ -231,7 +231,13 @@ type driver struct {
 // startDriver returns a connected driver.
 func (f *fixture) startDriver() *driver {
 	f.Helper()
-	command := f.newCommand(compileProgram(f, "tests/driver.c"))
+	d := f.startDriverCommand(f.newCommand(compileProgram(f, "tests/driver.c")))
+	d.expect(statusOK, "connect 0")
+	return d
+}
+
+func (f *fixture) startDriverCommand(command *exec.Cmd) *driver {
+	f.Helper()
 	inputReader, input, inputErr := os.Pipe()
 	output, outputWriter, outputErr := os.Pipe()
 	requireSuccess(f, inputErr, outputErr)
@@ -253,7 +259,6 @@ func (f *fixture) startDriver() *driver {
 			}
 		}
 	})
-	d.expect(statusOK, "connect 0")
 	return d
 }
 

@@ -27,7 +27,7 @@ func TestLibrary(t *testing.T) {
 		"Conversions": testConversions, "Blocking": testBlocking, "PathChange": testPathChange, "Tree": testTree,
 		"EnforcedLock": testEnforcedLock, "Python": testPython, "Wrapper": testWrapper, "Examples": testExamples, "Exports": testExports,
 		"HostExit": testHostExit, "SignaledHelper": testSignaledHelper, "KilledHelper": testKilledHelper,
-		"StoppedHelper": testStoppedHelper, "Eviction": testEviction,
+		"StoppedHelper": testStoppedHelper, "Eviction": testEviction, "Exec": testExec,
 	} {
 		t.Run(name, func(t *testing.T) { test(newFixture(t, cluster)) })
 	}

@@ -5,6 +5,9 @@
 
 #include "client.h"
 
+/* It covers a round trip of the helper to a sleeping daemon. */
+#define SPIN_TIMEOUT (MILLISECOND / 5)
+
 void free_channel(struct channel *channel)
 {
     close_descriptor(&channel->socket);
@@ -84,9 +87,10 @@ static bool wait_for_channel(struct call *call, short events)
     }
 }
 
-static bool send_request(struct call *call, const struct request *request)
+static bool send_request(struct call *call, struct request *request)
 {
     call->channel->request_count++;
+    request->flags |= call->channel->has_spin_timed_out ? FLAG_SPIN_TIMED_OUT : 0;
     const char *rest = (const char *)request, *end = rest + sizeof *request + request->payload_length;
     while (rest < end) {
         const ssize_t length = send(call->channel->socket.number, rest, (size_t)(end - rest), MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -98,9 +102,26 @@ static bool send_request(struct call *call, const struct request *request)
     return true;
 }
 
+/* The helper decides when a channel spins. */
+static bool spin_for_reply(struct channel *channel, struct message_with_text *reply)
+{
+    channel->has_spin_timed_out = false;
+    if (!channel->should_spin)
+        return false;
+    for (const int64_t deadline = read_clock() + SPIN_TIMEOUT; !channel->has_spin_timed_out;) {
+        channel->has_spin_timed_out = read_clock() > deadline;
+        if (receive_message(&channel->socket, reply) > 0)
+            return true;
+    }
+    return false;
+}
+
 /* Sets *is_reusable unless the helper can no longer write to the channel. */
 static bool receive_reply(struct call *call, struct message_with_text *reply, bool *is_reusable)
 {
+    *is_reusable = spin_for_reply(call->channel, reply);
+    if (*is_reusable)
+        return true;
     *is_reusable = wait_for_channel(call, POLLIN);
     const int cause = *is_reusable ? EPIPE : errno;
     if (cause == EBADF)
@@ -132,18 +153,24 @@ static loftlock_status report_unanswered_call(const struct call *call)
     return report_errno(LOFTLOCK_SYSTEM, "cannot reach the helper process");
 }
 
-loftlock_status call_helper(loftlock_client *client, const struct request *request, int64_t deadline, int cancel_descriptor,
-                            struct message *result, bool *is_answered)
+loftlock_status call_helper(loftlock_client *client, struct request *request, int64_t deadline, int cancel_descriptor,
+                            struct message *result, enum call_progress *progress)
 {
     struct call call = {client, take_channel(client, deadline), deadline, cancel_descriptor, false};
     struct message_with_text reply;
     bool is_reusable = false;
-    *is_answered = call.channel != NULL && send_request(&call, request) && receive_reply(&call, &reply, &is_reusable);
-    if (*is_answered && is_reusable)
+    const bool is_sent = call.channel != NULL && send_request(&call, request);
+    const bool is_answered = is_sent && receive_reply(&call, &reply, &is_reusable);
+    *progress = is_answered ? CALL_ANSWERED : is_sent ? CALL_UNANSWERED : CALL_UNSENT;
+    if (is_answered) {
+        call.channel->should_spin = (reply.header.type & REPLY_SPIN) != 0;
+        reply.header.type &= ~(uint32_t)REPLY_SPIN;
+    }
+    if (is_answered && is_reusable)
         return_channel(client, call.channel);
     else if (call.channel != NULL)
         free_channel(call.channel);
-    if (!*is_answered)
+    if (!is_answered)
         return report_unanswered_call(&call);
     *result = reply.header;
     const loftlock_status status = (loftlock_status)reply.header.type;

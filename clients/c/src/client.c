@@ -13,6 +13,9 @@
 #include "client.h"
 
 #define CONNECT_TIMEOUT_MS 10000
+#define CONNECT_RETRY_DELAY (50 * MILLISECOND)
+/* `loftlock run` sets it for its command. */
+#define RUN_VARIABLE "LOFTLOCK_ENCLOSING_GRANTS"
 #define DEFAULT_SOCKET_PATH "/run/loftlock/loftlock.sock"
 
 bool is_forked(const loftlock_client *client) { return client->process_identity != get_process_identity(); }
@@ -197,16 +200,11 @@ static loftlock_status wait_until_ready(loftlock_client *client, int64_t deadlin
     return LOFTLOCK_OK;
 }
 
-loftlock_status loftlock_connect(const char *socket_path, loftlock_client **result)
+static loftlock_status attempt_connection(const char *socket_path, int64_t deadline, loftlock_client **result)
 {
-    DISABLE_CANCELLATION();
-    if (result == NULL)
-        return report_error(LOFTLOCK_INVALID, "client is NULL");
-    *result = NULL;
     loftlock_client *client = allocate_client();
     if (client == NULL)
         return report_errno(LOFTLOCK_SYSTEM, "cannot allocate the client");
-    const int64_t deadline = compute_deadline(CONNECT_TIMEOUT_MS);
     loftlock_status status = open_session(client, socket_path, deadline);
     if (status == LOFTLOCK_OK)
         status = start_helper(client);
@@ -223,6 +221,26 @@ loftlock_status loftlock_connect(const char *socket_path, loftlock_client **resu
             continue;
     }
     release_reference(client);
+    return status;
+}
+
+loftlock_status loftlock_connect(const char *socket_path, loftlock_client **result)
+{
+    /* The identity of the first process, of this one and its ancestors by fork, that has connected. */
+    static _Atomic uint64_t connected_identity;
+    DISABLE_CANCELLATION();
+    if (result == NULL)
+        return report_error(LOFTLOCK_INVALID, "client is NULL");
+    *result = NULL;
+    /* A job whose locks outlast a restart of the daemon must not fail because one of its processes starts meanwhile. */
+    const bool is_in_job = secure_getenv(RUN_VARIABLE) != NULL || (connected_identity != 0 && connected_identity != get_process_identity());
+    const int64_t deadline = compute_deadline(CONNECT_TIMEOUT_MS);
+    loftlock_status status;
+    while ((status = attempt_connection(socket_path, deadline, result)) == LOFTLOCK_UNAVAILABLE && is_in_job &&
+           read_clock() + CONNECT_RETRY_DELAY < deadline)
+        poll_until(NULL, 0, read_clock() + CONNECT_RETRY_DELAY);
+    if (status == LOFTLOCK_OK && connected_identity == 0)
+        connected_identity = get_process_identity();
     return status;
 }
 

@@ -24,6 +24,8 @@ struct channel {
     struct descriptor socket;
     uint32_t number;
     uint64_t request_count;
+    /* should_spin is for the next reply, and has_spin_timed_out of the last one. */
+    bool should_spin, has_spin_timed_out;
     struct channel *next;
 };
 
@@ -105,10 +107,12 @@ loftlock_status spawn_helper(loftlock_client *client, const int descriptors[3]);
 /* monitor.c */
 loftlock_status start_monitor(loftlock_client *client);
 
-/* channel.c. Sends request and the payload that follows it in memory. If *is_answered, reply has the outcome. Otherwise the
- * helper may still execute the request, but it releases a lock that it cannot report. */
-loftlock_status call_helper(loftlock_client *client, const struct request *request, int64_t deadline, int cancel_descriptor,
-                            struct message *reply, bool *is_answered);
+/* After CALL_UNANSWERED the helper may still execute the request, but it releases a lock that it cannot report. */
+enum call_progress { CALL_UNSENT, CALL_UNANSWERED, CALL_ANSWERED };
+
+/* channel.c. Sends request and the payload that follows it in memory, and sets reply if there is one. */
+loftlock_status call_helper(loftlock_client *client, struct request *request, int64_t deadline, int cancel_descriptor,
+                            struct message *reply, enum call_progress *progress);
 void free_channel(struct channel *channel);
 
 /* events.c. These need the mutex. */

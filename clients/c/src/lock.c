@@ -37,14 +37,14 @@ static loftlock_status check_options(const loftlock_options *options)
 }
 
 /* Adds the timeout and the cancellation of options to request, and calls the helper. */
-static loftlock_status call_with_options(loftlock_lock *lock, struct request *request, const loftlock_options *options, bool *is_answered)
+static loftlock_status call_with_options(loftlock_lock *lock, struct request *request, const loftlock_options *options, enum call_progress *progress)
 {
     request->lock_id = lock->id;
     request->deadline = compute_deadline(options->timeout_ms == 0 ? TRY_TIMEOUT_MS : options->timeout_ms);
     request->flags |= (options->timeout_ms == 0 ? FLAG_TRY : 0) | (options->cancel_descriptor >= 0 ? FLAG_CANCELABLE : 0);
     const int64_t deadline = request->deadline == NO_DEADLINE ? NO_DEADLINE : request->deadline + HELPER_TIMEOUT;
     struct message reply = {0};
-    const loftlock_status status = call_helper(lock->client, request, deadline, options->cancel_descriptor, &reply, is_answered);
+    const loftlock_status status = call_helper(lock->client, request, deadline, options->cancel_descriptor, &reply, progress);
     if (reply.value != 0) {
         lock->sequence = reply.number;
         lock->mode = (loftlock_mode)reply.value;
@@ -119,15 +119,15 @@ static loftlock_status request_lock(loftlock_client *client, struct request *req
         free(lock);
         return report_error(LOFTLOCK_SYSTEM, "cannot allocate the table of locks");
     }
-    bool is_answered;
-    loftlock_status status = call_with_options(lock, request, options, &is_answered);
+    enum call_progress progress;
+    loftlock_status status = call_with_options(lock, request, options, &progress);
     if (status == LOFTLOCK_OK) {
         pthread_mutex_lock(&client->mutex);
         status = require_open_client(client); /* Otherwise the connections may be closed already. */
         if (status == LOFTLOCK_OK)
             mark_granted(client, lock);
         pthread_mutex_unlock(&client->mutex);
-    } else if (!is_answered && status == LOFTLOCK_SYSTEM) { /* The host may have closed the channel with the reply in it. */
+    } else if (progress == CALL_UNANSWERED && status == LOFTLOCK_SYSTEM) { /* The host may have closed the channel with the reply in it. */
         send_release(lock);
     }
     if (status == LOFTLOCK_OK)
@@ -214,9 +214,9 @@ loftlock_status loftlock_convert(loftlock_lock *lock, loftlock_mode mode, const 
         return status;
     if (atomic_exchange(&lock->is_converting, true))
         return report_error(LOFTLOCK_INVALID, "another conversion of the lock is in progress");
-    bool is_answered;
-    status = call_with_options(lock, &(struct request){.operation = OPERATION_CONVERT, .mode = (uint8_t)mode}, options, &is_answered);
-    if (!is_answered) {
+    enum call_progress progress;
+    status = call_with_options(lock, &(struct request){.operation = OPERATION_CONVERT, .mode = (uint8_t)mode}, options, &progress);
+    if (progress == CALL_UNANSWERED) {
         lock->is_uncertain = true;
         status = require_held_lock(lock);
     }
@@ -235,12 +235,12 @@ loftlock_status loftlock_unlock_with_timeout(loftlock_lock *lock, int64_t timeou
         return require_open_client(client);
     }
     loftlock_status status = require_held_lock(lock);
-    bool is_answered = false;
+    enum call_progress progress = CALL_UNSENT;
     if (status == LOFTLOCK_OK && timeout_ms != 0) {
-        const struct request request = {.operation = OPERATION_UNLOCK, .lock_id = lock->id, .deadline = NO_DEADLINE};
-        status = call_helper(client, &request, compute_deadline(timeout_ms), -1, &(struct message){0}, &is_answered);
+        struct request request = {.operation = OPERATION_UNLOCK, .lock_id = lock->id, .deadline = NO_DEADLINE};
+        status = call_helper(client, &request, compute_deadline(timeout_ms), -1, &(struct message){0}, &progress);
     }
-    if (!is_answered && !client->is_lost && !send_release(lock) && status == LOFTLOCK_OK)
+    if (progress != CALL_ANSWERED && !client->is_lost && !send_release(lock) && status == LOFTLOCK_OK)
         status = report_errno(LOFTLOCK_LOST, "cannot reach the helper process");
     free_lock(lock);
     release_reference(client);
@@ -262,8 +262,8 @@ loftlock_status loftlock_check_paths(loftlock_lock *lock)
     DISABLE_CANCELLATION();
     loftlock_status status = require_held_lock(lock);
     if (status == LOFTLOCK_OK && lock->is_path) {
-        const struct request request = {.operation = OPERATION_CHECK_PATHS, .lock_id = lock->id, .deadline = NO_DEADLINE};
-        status = call_helper(lock->client, &request, NO_DEADLINE, -1, &(struct message){0}, &(bool){false});
+        struct request request = {.operation = OPERATION_CHECK_PATHS, .lock_id = lock->id, .deadline = NO_DEADLINE};
+        status = call_helper(lock->client, &request, NO_DEADLINE, -1, &(struct message){0}, &(enum call_progress){0});
     }
     if (status == LOFTLOCK_OK && (status = loftlock_check(lock)) != LOFTLOCK_OK)
         report_error(status, "%s", loftlock_describe_status(status));

@@ -43,7 +43,10 @@ struct message_with_text {
 enum operation { OPERATION_LOCK = 1, OPERATION_CONVERT, OPERATION_UNLOCK, OPERATION_CHECK_PATHS };
 
 /* These follow the flags of loftlock_options. */
-enum { FLAG_PATH = 0x100, FLAG_SET = 0x200, FLAG_TRY = 0x400, FLAG_CANCELABLE = 0x800 };
+enum { FLAG_PATH = 0x100, FLAG_SET = 0x200, FLAG_TRY = 0x400, FLAG_CANCELABLE = 0x800, FLAG_SPIN_TIMED_OUT = 0x1000 };
+
+/* It is added to the status of a reply. */
+enum { REPLY_SPIN = 0x100 };
 
 struct request {
     uint32_t payload_length;

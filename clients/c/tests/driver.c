@@ -111,6 +111,8 @@ static int execute_line(uint64_t *number)
         return wait_for_event((int)options.timeout_ms, number);
     } else if (strcmp(command, "chdir") == 0) {
         CHECK(chdir(arguments[0]) == 0);
+    } else if (strcmp(command, "exec") == 0) {
+        CHECK(execlp("cat", "cat", NULL) == 0);
     } else if (strcmp(command, "open") == 0) {
         *number = (uint64_t)open(arguments[0], O_RDWR | O_CREAT, 0644);
         return (int64_t)*number < 0;

@@ -90,14 +90,39 @@ static void *contend_for_file(void *argument)
     return NULL;
 }
 
-static void test_threads(void)
+static void run_threads(size_t thread_count, void *(*function)(void *))
 {
     pthread_t threads[THREAD_COUNT];
-    for (size_t index = 0; index < THREAD_COUNT; index++)
-        CHECK(pthread_create(&threads[index], NULL, contend_for_file, (void *)index) == 0);
-    for (size_t index = 0; index < THREAD_COUNT; index++)
+    for (size_t index = 0; index < thread_count; index++)
+        CHECK(pthread_create(&threads[index], NULL, function, (void *)index) == 0);
+    for (size_t index = 0; index < thread_count; index++)
         pthread_join(threads[index], NULL);
 }
+
+static void test_threads(void) { run_threads(THREAD_COUNT, contend_for_file); }
+
+/* The calls follow each other closely enough for the channel to spin, also when a request has to wait. */
+static void *repeat_calls(void *argument)
+{
+    const char *own_name = argument == NULL ? "first" : "second";
+    uint64_t sequence = 0;
+    for (int index = 0; index < ITERATION_COUNT * ITERATION_COUNT; index++) {
+        loftlock_lock *lock = hold_name(own_name);
+        CHECK(loftlock_get_sequence(lock) > sequence && loftlock_get_mode(lock) == LOFTLOCK_EX);
+        sequence = loftlock_get_sequence(lock);
+        CHECK_OK(loftlock_unlock(lock));
+        if (index % ITERATION_COUNT == 0) {
+            lock = hold_name("shared");
+            CHECK(++holder_count == 1 && is_held(client, "shared"));
+            usleep(1000);
+            holder_count--;
+            CHECK_OK(loftlock_unlock(lock));
+        }
+    }
+    return NULL;
+}
+
+static void test_hot_channels(void) { run_threads(2, repeat_calls); }
 
 static atomic_bool is_stopping;
 
@@ -394,7 +419,7 @@ static const struct {
     SCENARIO(threads), SCENARIO(fork), SCENARIO(connect_after_fork), SCENARIO(signals), SCENARIO(subreaper),
     SCENARIO(inherited_descriptors), SCENARIO(closed_descriptors), SCENARIO(descriptor_limit), SCENARIO(cancel_descriptor),
     SCENARIO(thread_cancellation), SCENARIO(close_during_wait), SCENARIO(invalid_arguments), SCENARIO(failed_connections),
-    SCENARIO(long_socket_path), SCENARIO(changed_credentials),
+    SCENARIO(long_socket_path), SCENARIO(changed_credentials), SCENARIO(hot_channels),
 };
 
 /* Without an argument it lists the scenarios. */

@@ -7,6 +7,8 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -15,9 +17,11 @@ import (
 
 // channel is a socket on which one thread of the host at a time sends a request and waits for the reply.
 type channel struct {
-	socket blockingSocket
-	input  *bufio.Reader
-	output []byte
+	socket      *blockingSocket
+	policy      spinPolicy
+	requestTime time.Duration // the arrival of the last request
+	input       *bufio.Reader
+	output      []byte
 
 	// mutex guards the fields below. A cancellation can arrive before its request.
 	mutex                        sync.Mutex
@@ -26,11 +30,22 @@ type channel struct {
 }
 
 // blockingSocket is read without the runtime's poller, so that a request wakes the thread that executes it.
-type blockingSocket int
+type blockingSocket struct {
+	descriptor int
+	// shouldSpin makes the next Read poll first, and hasSpinTimedOut is the outcome.
+	shouldSpin, hasSpinTimedOut bool
+}
 
-func (s blockingSocket) Read(buffer []byte) (int, error) {
+func (s *blockingSocket) Read(buffer []byte) (int, error) {
+	for startTime := boottime.Now(); s.shouldSpin; {
+		length := s.transferBytes(unix.SYS_RECVFROM, buffer)
+		s.hasSpinTimedOut = boottime.Now()-startTime > spinTimeout
+		if s.shouldSpin = length < 0 && !s.hasSpinTimedOut; length > 0 {
+			return length, nil
+		}
+	}
 	for {
-		switch length, err := unix.Read(int(s), buffer); {
+		switch length, err := unix.Read(s.descriptor, buffer); {
 		case length > 0:
 			return length, nil
 		case !errors.Is(err, unix.EINTR):
@@ -39,17 +54,29 @@ func (s blockingSocket) Read(buffer []byte) (int, error) {
 	}
 }
 
+// transferBytes does not block, so it bypasses the scheduler, whose monitor thread it would wake. It returns -1 after an error.
+func (s *blockingSocket) transferBytes(trap uintptr, buffer []byte) int {
+	//nolint:gosec // The kernel accesses only buffer.
+	length, _, _ := unix.RawSyscall6(trap, uintptr(s.descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)),
+		unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	return int(length)
+}
+
 func newChannel(descriptor int) *channel {
-	return &channel{socket: blockingSocket(descriptor), input: bufio.NewReader(blockingSocket(descriptor))}
+	socket := &blockingSocket{descriptor: descriptor}
+	return &channel{socket: socket, input: bufio.NewReader(socket)}
 }
 
 // readRequest returns false at the end of the channel.
 func (c *channel) readRequest() (next request, isRead bool) {
+	hasSpun := c.socket.shouldSpin
 	header, err := c.input.Peek(requestLength)
 	if err != nil {
 		return next, false
 	}
-	next = decodeRequest(header)
+	if next, c.requestTime = decodeRequest(header), boottime.Now(); hasSpun || next.hasFlag(flagSpinTimedOut) {
+		c.policy.recordSpins(hasSpun && c.socket.hasSpinTimedOut || next.hasFlag(flagSpinTimedOut))
+	}
 	_, _ = c.input.Discard(requestLength) // The bytes are buffered.
 	if next.payloadLength > maxPayloadLength {
 		return next, false
@@ -93,8 +120,12 @@ func (c *channel) cancelRequest(number uint64) {
 	}
 }
 
-// sendReply returns false if the host no longer waits for reply. A reply always fits into the socket, and arrives whole.
-func (c *channel) sendReply(reply message) bool {
+// sendReply returns false if the host no longer waits for reply. For isLocal, see spinPolicy.finishCall.
+// A reply always fits into the socket, and arrives whole.
+func (c *channel) sendReply(reply message, isLocal bool) bool {
+	if c.socket.shouldSpin = c.policy.finishCall(c.requestTime, boottime.Now(), isLocal); c.socket.shouldSpin {
+		reply.messageType |= replySpin
+	}
 	c.output = reply.append(c.output[:0])
-	return unix.Sendto(int(c.socket), c.output, unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT, nil) == nil
+	return c.socket.transferBytes(unix.SYS_SENDTO, c.output) > 0
 }

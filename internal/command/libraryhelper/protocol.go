@@ -97,7 +97,12 @@ const (
 	flagSet        = 0x200
 	flagTry        = 0x400
 	flagCancelable = 0x800
+	// flagSpinTimedOut says that the host's spin for the channel's previous reply has timed out.
+	flagSpinTimedOut = 0x1000
 )
+
+// replySpin is added to a reply's status if the host is to spin for the channel's next reply.
+const replySpin = 0x100
 
 // request is a call on a channel.
 type request struct {

@@ -26,11 +26,13 @@ type convertibleGrant interface {
 
 // heldLock is the counterpart of a loftlock_lock.
 type heldLock struct {
-	// mutex keeps other calls from overlapping a conversion. grant is nil after the release.
+	// mutex keeps other calls from overlapping a conversion.
 	mutex sync.Mutex
 	grant grant
 	// options are those of the request, without NoWait.
 	options []loftlock.Option
+	// isLocal says that the lock is one opaque name, which the node itself has granted at once.
+	isLocal bool
 }
 
 // server executes the host's requests.
@@ -59,7 +61,7 @@ func (s *server) handleMessage(received attachedMessage) {
 	case received.messageType == controlCancel && s.channels[received.value] != nil:
 		s.channels[received.value].cancelRequest(received.number)
 	case received.messageType == controlRelease:
-		go func() { _ = s.releaseLock(received.number) }() // Nobody waits for the result.
+		go s.releaseLock(received.number)
 	}
 }
 
@@ -67,11 +69,11 @@ func (s *server) serveChannel(number uint32, c *channel) {
 	<-s.ready
 	for next, isRead := c.readRequest(); isRead; next, isRead = c.readRequest() {
 		ctx, cancel := c.startRequest(&next)
-		reply := s.executeRequest(ctx, &next)
+		reply, held := s.executeRequest(ctx, &next)
 		cancel()
-		if !c.sendReply(reply) {
+		if !c.sendReply(reply, held != nil && held.isLocal) {
 			if next.operation == operationLock {
-				_ = s.releaseLock(next.lockID) // Nobody waits for the result.
+				s.releaseLock(next.lockID)
 			}
 			break
 		}
@@ -79,57 +81,56 @@ func (s *server) serveChannel(number uint32, c *channel) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.channels, number)
-	_ = unix.Close(int(c.socket)) // Nothing is left to write.
+	_ = unix.Close(c.socket.descriptor) // Nothing is left to write.
 }
 
-func (s *server) executeRequest(ctx context.Context, r *request) message {
-	switch r.operation {
-	case operationLock:
+// executeRequest also returns the lock concerned, or nil.
+func (s *server) executeRequest(ctx context.Context, r *request) (message, *heldLock) {
+	if r.operation == operationLock {
 		return s.acquireLock(ctx, r)
-	case operationUnlock:
-		return newReply(s.releaseLock(r.lockID))
 	}
-	s.mutex.Lock()
-	held := s.locks[r.lockID]
-	s.mutex.Unlock()
+	held := s.findLock(r.lockID, r.operation == operationUnlock)
 	if held == nil {
-		return newReply(errUnknownLock)
+		return newReply(errUnknownLock), nil
 	}
 	held.mutex.Lock()
 	defer held.mutex.Unlock()
-	if r.operation == operationConvert {
-		return held.convert(ctx, r)
+	switch r.operation {
+	case operationUnlock:
+		return newReply(held.grant.Unlock(ctx)), held
+	case operationConvert:
+		return held.convert(ctx, r), held
 	}
 	switch granted := held.grant.(type) {
 	case *pathlock.Lock:
-		return newReply(granted.CheckPath(ctx))
+		return newReply(granted.CheckPath(ctx)), held
 	case *pathlock.Set:
-		return newReply(granted.CheckPaths(ctx))
+		return newReply(granted.CheckPaths(ctx)), held
 	}
-	return newReply(errUnknownLock)
+	return newReply(nil), held
 }
 
 var errUnknownLock = fmt.Errorf("%w: the lock is not held", loftlock.ErrInvalid)
 
-func (s *server) releaseLock(id uint64) error {
+func (s *server) findLock(id uint64, shouldRemove bool) *heldLock {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	held := s.locks[id]
-	delete(s.locks, id)
-	s.mutex.Unlock()
-	if held == nil {
-		return errUnknownLock
+	if shouldRemove {
+		delete(s.locks, id)
 	}
-	held.mutex.Lock()
-	defer held.mutex.Unlock()
-	granted := held.grant
-	held.grant = nil
-	return granted.Unlock(context.Background())
+	return held
 }
 
-func (s *server) acquireLock(ctx context.Context, r *request) message {
+// releaseLock is for a release whose result nobody waits for.
+func (s *server) releaseLock(id uint64) {
+	s.executeRequest(context.Background(), &request{operation: operationUnlock, lockID: id})
+}
+
+func (s *server) acquireLock(ctx context.Context, r *request) (message, *heldLock) {
 	members, labels, err := r.decodePayload()
 	if err != nil {
-		return newReply(err)
+		return newReply(err), nil
 	}
 	held := &heldLock{}
 	if r.owner != 0 {
@@ -148,13 +149,15 @@ func (s *server) acquireLock(ctx context.Context, r *request) message {
 		return err
 	})
 	if err != nil {
-		return newReply(err)
+		return newReply(err), nil
 	}
+	lock, isOpaque := held.grant.(*loftlock.Lock)
+	held.isLocal = isOpaque && lock.Path() == 0
 	reply := message{messageType: statusOK, value: encodeMode(members[0].Mode), number: held.grant.Sequence()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.locks[r.lockID] = held
-	return reply
+	return reply, held
 }
 
 func (s *server) requestGrant(ctx context.Context, r *request, members []pathlock.Member, options []loftlock.Option) (grant, error) {
