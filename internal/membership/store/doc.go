@@ -15,6 +15,7 @@
 //     sealed_parameters: JSON under AES-256-GCM, with a key that HKDF derives from the cluster key
 //   - checksum: CRC-32C of state, big-endian
 //   - origin: optional. The inode and birth time of the file in which the database was created
+//   - unused: an empty bucket, which gives membership a page of its own
 //
 // membership.db.stamp is JSON. Deleting it has the effect of a power loss. membership.db.pending exists during a write.
 package store

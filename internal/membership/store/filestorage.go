@@ -39,11 +39,12 @@ const (
 )
 
 var (
-	bucketName  = []byte("membership")
-	formatKey   = []byte("format")
-	stateKey    = []byte("state")
-	originKey   = []byte("origin")
-	checksumKey = []byte("checksum")
+	bucketName      = []byte("membership")
+	childBucketName = []byte("unused")
+	formatKey       = []byte("format")
+	stateKey        = []byte("state")
+	originKey       = []byte("origin")
+	checksumKey     = []byte("checksum")
 
 	// ErrDamaged is wrapped by the error of a Load that found an unreadable file.
 	ErrDamaged     = errors.New("the file is damaged")
@@ -309,6 +310,10 @@ func writeDatabase(database *bbolt.DB, data []byte) error {
 	return database.Update(func(transaction *bbolt.Tx) error {
 		bucket, err := transaction.CreateBucketIfNotExists(bucketName)
 		if err != nil {
+			return err
+		}
+		// bbolt would copy a small bucket without a child to the Go heap, where callGuarded cannot contain a damaged offset.
+		if _, err = bucket.CreateBucketIfNotExists(childBucketName); err != nil {
 			return err
 		}
 		if bucket.Get(originKey) == nil {
