@@ -140,6 +140,7 @@ var rackMutations = []mutation{
 	{"no early forward for the master", "directory/earlyforward.go", ", lookup.Requester == master", ""},
 	{"no early forward with a value block", "directory/earlyforward.go", "lookup.Acquisition.Options&peer.OptionValue != 0", "false"},
 	{"no early forward during a round", "directory/earlyforward.go", "d.shards[index].round != nil", "false"},
+	{"early forwards have a window", "directory/earlyforward.go", " && d.sender.earlyCounts[index] < earlyWindowLength", " && d.sender.earlyCounts[index] <= earlyWindowLength"},
 	{"reported user closes the window", "directory/missingusers.go", "d.sender.closeEarlyWindow(d.GetShardIndex(d.Groups.Get(groupCell).Hash))", ""},
 	{"absent member counts as a user", "directory/missingusers.go", "d.addUser(entry, id)", ""},
 	{"report completes an inherited entry", "directory/shard.go", "d.addMissingUser(groupCell, sender)", ""},
