@@ -181,7 +181,7 @@ var valueMutations = []mutation{
 	{"report waits for a migration's target", "recovery/report.go", "if !r.master.CanReport(group.Copy) {", "if false {"},
 	{"result of a former directory is ignored", "master/target.go", "if message.ShardEpoch != m.GetShard(message.Hash).Epoch {", "if false {"},
 	{"failed commit keeps a frozen value", "master/target.go", ", !isCommitted && m.canOutlastDirectory(current) && current.outgoing.mayBeActivated", ""},
-	{"unread value waits for protection", "requester/client.go", "r.requireProtection(lock)", ""},
+	{"unread value waits for protection", "requester/client.go", "r.Protector.requireProtection(lock)", ""},
 	{"unprotected value is collected", "requester/collect.go", " || r.UnsentStores.hasUnsentStore(lock)", ""},
 	{"unsent store is collected", "recovery/recovery.go", "r.requester.UnsentStores.PrepareView(next)", ""},
 	{"sent store is not collected", "link/link.go", "return offset > l.readLimitOffset", "return true"},
