@@ -16,7 +16,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/lab/workload"
 )
 
-// This file runs the scenarios rack-loss, fleet-loss and worker-churn.
+// This file runs the scenarios rack-loss, fleet-loss and worker-churn, and heavy-master on several machines.
 
 const (
 	// lossStart is the fraction of the measurement after which a rack or a fleet fails, and churnStart the first worker.
@@ -39,6 +39,8 @@ func (o *Options) planLosses() (losses []loss) {
 	getOffset := func(fraction float64) time.Duration { return time.Duration(fraction * float64(o.Duration)) }
 	switch {
 	case o.Failure == FailureNone:
+	case o.losesHeavyMaster():
+		losses = []loss{{getOffset(heavyFailureStart), []int{o.GetHeavyNode() + 1}}}
 	case o.Scenario == workload.RackLoss:
 		losses = []loss{{getOffset(lossStart), slices.Concat(topology.ListRack(o.RackCount), o.listLostWorkers())}}
 	case o.Scenario == workload.FleetLoss:
@@ -57,6 +59,11 @@ func (o *Options) planLosses() (losses []loss) {
 		}
 	}
 	return losses
+}
+
+// losesHeavyMaster reports whether the heavy master fails together with its clients, since no fence agent stops them.
+func (o *Options) losesHeavyMaster() bool {
+	return o.Scenario == workload.HeavyMaster && o.Schedule != nil
 }
 
 func (o *Options) listLostWorkers() (nodes []int) {

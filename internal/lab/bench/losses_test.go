@@ -53,6 +53,17 @@ func TestRackLossIncludesWorkersOnlyOnRequest(t *testing.T) {
 	}
 }
 
+func TestHeavyMasterIsALossOnlyOnSeveralMachines(t *testing.T) {
+	options := makeOptions(workload.HeavyMaster, 8)
+	if losses := options.planLosses(); len(losses) != 0 {
+		t.Errorf("one machine has the losses %v, expected none", losses)
+	}
+	options.Schedule = new(load.Schedule)
+	if losses := options.planLosses(); len(losses) != 1 || formatNodeRanges(losses[0].nodes) != "8" {
+		t.Errorf("several machines have the losses %v, expected that of node 8", losses)
+	}
+}
+
 func TestChurnSparesTheServersAndTheFirstNodeOfEachHost(t *testing.T) {
 	options := makeOptions(workload.WorkerChurn, 9)
 	options.WorkerCount, options.Duration, options.Schedule = 6, 12*time.Second, new(load.Schedule)

@@ -136,8 +136,8 @@ func normalizeTopology(plan *load.Plan) error {
 
 // stopsSingleClients reports whether the run pauses or fences nodes outside of its losses.
 func (o *Options) stopsSingleClients() bool {
-	return len(o.Faults) > 0 || o.Scenario == workload.HeavyMaster || o.Scenario == workload.Overload ||
-		o.Scenario == workload.Stalls
+	return len(o.Faults) > 0 || o.Scenario == workload.HeavyMaster && !o.losesHeavyMaster() ||
+		o.Scenario == workload.Overload || o.Scenario == workload.Stalls
 }
 
 func (o *Options) normalizeFailures() (err error) {
@@ -162,8 +162,8 @@ func (o *Options) normalizeFailures() (err error) {
 	case o.NodesPerProcess < 0:
 		return fmt.Errorf("a load process is to drive %d nodes: expected at least 1", o.NodesPerProcess)
 	case o.stopsSingleClients() && (o.NodesPerProcess > 1 || o.Schedule != nil):
-		return errors.New("faults and the heavy-master, overload and stalls scenarios need one machine, and a load " +
-			"process for each node")
+		return errors.New("faults and the overload and stalls scenarios need one machine, and on one machine they and " +
+			"heavy-master need a load process for each node")
 	case o.AddsNode && (o.WorkerCount+o.RackCount > 0 || o.Schedule != nil):
 		return errors.New("a node can join only on one machine, in a cluster without workers and racks")
 	}

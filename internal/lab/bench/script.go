@@ -39,6 +39,8 @@ type FaultRecord struct {
 // runScenario runs the scenario's events, or the faults.
 func (r *runner) runScenario(ctx context.Context) error {
 	switch {
+	case r.HasLosses() || r.losesHeavyMaster():
+		return r.runLosses(ctx)
 	case r.Scenario == workload.HeavyMaster && r.Failure != FailureNone:
 		if err := r.sleepUntil(ctx, r.timeline.GetTime(heavyFailureStart)); err != nil {
 			return err
@@ -48,8 +50,6 @@ func (r *runner) runScenario(ctx context.Context) error {
 		return r.killNodesInTurn(ctx)
 	case r.Scenario == workload.Stalls:
 		return r.runStalls(ctx)
-	case r.HasLosses():
-		return r.runLosses(ctx)
 	case r.AddsNode:
 		return r.joinSpareNode(ctx)
 	case len(r.Faults) > 0:
