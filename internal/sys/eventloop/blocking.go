@@ -18,10 +18,11 @@ const (
 	pollerInterval = 50 * time.Millisecond
 
 	// A loop blocks from a mean interval of startBlockingInterval between its iterations, and parks again from twice that.
-	startBlockingInterval = 600 * time.Microsecond
-	// The mean is over about averagedIterationCount intervals, each of which counts as at most maxCountedInterval.
-	averagedIterationCount = 64
-	maxCountedInterval     = 16 * time.Millisecond
+	startBlockingInterval = 800 * time.Microsecond
+	// The mean is over about averagedIterationCount intervals, so that it spans the pauses between bursts.
+	averagedIterationCount = 256
+	// maxMeanInterval bounds the time for which an idle period delays blocking.
+	maxMeanInterval = 8 * startBlockingInterval
 )
 
 // rateMeter decides between blocking and parking.
@@ -30,10 +31,10 @@ type rateMeter struct {
 	isFrequent   bool
 }
 
-func newRateMeter() rateMeter { return rateMeter{meanInterval: maxCountedInterval} }
+func newRateMeter() rateMeter { return rateMeter{meanInterval: maxMeanInterval} }
 
 func (m *rateMeter) recordIteration(interval time.Duration) {
-	m.meanInterval += (min(interval, maxCountedInterval) - m.meanInterval) / averagedIterationCount
+	m.meanInterval = min(m.meanInterval+(interval-m.meanInterval)/averagedIterationCount, maxMeanInterval)
 	m.isFrequent = m.meanInterval < startBlockingInterval || m.isFrequent && m.meanInterval < 2*startBlockingInterval
 }
 

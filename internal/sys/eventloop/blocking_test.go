@@ -23,9 +23,9 @@ func TestLoopBlocksOnlyAtAHighRate(t *testing.T) {
 		{"a burst", 100, 0, false},
 		{"1,000 wake-ups a second", 1000, time.Millisecond, false},
 		{"2,500 wake-ups a second", 1000, 400 * time.Microsecond, true},
-		{"one long wait", 1, time.Second, true},
+		{"a pause between bursts", 2, pollerInterval, true},
 		{"a return to 1,000 wake-ups a second", 1000, time.Millisecond, true},
-		{"end of the load", 5, pollerInterval, false},
+		{"end of the load", 10, pollerInterval, false},
 	} {
 		for range phase.iterationCount {
 			meter.recordIteration(phase.interval)
