@@ -56,7 +56,7 @@ func (d *Daemon) recordMemoryUsage(isFinal bool) {
 		return
 	}
 	last, next := &d.memoryRecord, d.memoryRecord
-	next.Incarnation, next.CapBytes, next.RequesterBytes = d.incarnation, d.capBytes.Load(), d.engine.GetStatistics().RequesterBytes
+	next.Incarnation, next.CapBytes, next.RequesterBytes = d.incarnation, d.capBytes.Load(), d.engine.CountRequesterBytes()
 	next.WorkerCapacity = placement.ComputeWorkerCapacity(d.view.Workers.Len(), last.WorkerCapacity)
 	hasOtherPeers := false
 	if last.epoch != d.view.Epoch {

@@ -34,6 +34,9 @@ func (e *Engine) GetLoadReport() view.LoadReport {
 	return report
 }
 
+// CountRequesterBytes returns the lock memory of the node's own clients.
+func (e *Engine) CountRequesterBytes() int64 { return store.ToBytes(e.node.Memory.RequesterCells) }
+
 // GetStatistics returns the node's counters and gauges.
 func (e *Engine) GetStatistics() wire.EngineStatistics {
 	memory, requests, groups := &e.node.Memory, &e.requester.Counters, &e.master.Counters
@@ -49,7 +52,7 @@ func (e *Engine) GetStatistics() wire.EngineStatistics {
 		AdmissionBytes:            memory.Admission,
 		UsedBytes:                 memory.GetUsedBytes(),
 		PeakBytes:                 memory.PeakBytes,
-		RequesterBytes:            store.ToBytes(memory.RequesterCells),
+		RequesterBytes:            e.CountRequesterBytes(),
 		MasteredBytes:             store.ToBytes(memory.MasteredCells),
 		BufferBytes:               memory.GetBufferBytes(),
 		MasteredGroups:            groups.GroupCount,

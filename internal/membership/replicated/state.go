@@ -202,7 +202,13 @@ func (h *Header) ListStoppedVoters() []Voter {
 
 // IsQuorumStopped reports whether the voters that have not been stopped are too few for a quorum.
 func (h *Header) IsQuorumStopped() bool {
-	return len(h.Voters)-len(h.ListStoppedVoters()) < GetQuorumSize(len(h.Voters))
+	runningCount := 0
+	for index := range h.Voters {
+		if !h.Voters[index].IsStopped {
+			runningCount++
+		}
+	}
+	return runningCount < GetQuorumSize(len(h.Voters))
 }
 
 // IsConfiguredVoter reports whether node is one of those that a new cluster makes its voters.
