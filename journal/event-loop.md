@@ -45,7 +45,7 @@ The last rows leave out three further runs of each mode, during which the machin
   of the median when cores are scarce, and nothing that can be told from noise at p99.
 
 The loop at first parked, and went direct above 500 wake-ups a second. Direct mode starved lease renewal and was deleted
-([lease-starvation.md](lease-starvation.md)); the loop now always parks.
+([lease-starvation.md](lease-starvation.md)); the loop then always parked, until [blocking came back](cold-requests.md) with a bound.
 
 Parking has one trap, found by reading the runtime. The thread that wakes the loop is the one that polled the
 process's other sockets, and raw calls never wake the monitor. A loop that stays busy, as in a recovery, thus leaves
