@@ -78,6 +78,8 @@ type sharedIntention struct {
 	// locks has one element, or more within a job.
 	locks     []*loftlock.Lock
 	userCount int
+	// waiterMode is that of the waiter that has ended its sharing, or NoMode.
+	waiterMode loftlock.Mode
 }
 
 // intentionTable lets the path locks of one client share their intentions.
@@ -88,6 +90,8 @@ type intentionTable struct {
 	shared map[loftlock.SetMember]*sharedIntention
 	// guards has the client's guards that are granted.
 	guards map[*loftlock.Lock]loftlock.Resource
+	// watchers has the callbacks of OnScopeBlocking.
+	watchers map[*intentionSet]func(loftlock.Mode)
 }
 
 // intentionTables has the *intentionTable of each open *loftlock.Client.
@@ -98,6 +102,7 @@ func getIntentionTable(client *loftlock.Client) *intentionTable {
 	if !isFound {
 		value, isFound = intentionTables.LoadOrStore(client, &intentionTable{
 			client: client, shared: map[loftlock.SetMember]*sharedIntention{}, guards: map[*loftlock.Lock]loftlock.Resource{},
+			watchers: map[*intentionSet]func(loftlock.Mode){},
 		})
 	}
 	if !isFound {
@@ -112,11 +117,7 @@ func getIntentionTable(client *loftlock.Client) *intentionTable {
 
 // listOptions returns the options of a request for member.
 func (t *intentionTable) listOptions(member loftlock.SetMember, extra ...loftlock.Option) []loftlock.Option {
-	return append(extra, loftlock.AllowDelegation(), loftlock.InlineNotifications(), loftlock.OnBlocking(func(*loftlock.Lock, loftlock.Mode) {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		delete(t.shared, member)
-	}))
+	return append(extra, loftlock.AllowDelegation(), loftlock.InlineNotifications(), t.watchIntention(member))
 }
 
 // hasGuard reports whether holder, an entry of target, is a guard of this client.
@@ -271,9 +272,9 @@ func (t *intentionTable) acquireIntention(
 				return locks, err
 			}
 		} else if found.holdsBackWaiters() {
-			lock, err = t.client.TryLock(ctx, member.Resource, member.Mode, loftlock.IgnoreWaiters())
+			lock, err = t.client.TryLock(ctx, member.Resource, member.Mode, loftlock.IgnoreWaiters(), t.watchIntention(member))
 		} else if !mayWait {
-			lock, err = t.client.TryLock(ctx, member.Resource, member.Mode)
+			lock, err = t.client.TryLock(ctx, member.Resource, member.Mode, t.watchIntention(member))
 		}
 		if lock == nil && err == nil || errors.Is(err, loftlock.ErrWouldBlock) {
 			if !mayWait {
@@ -284,7 +285,7 @@ func (t *intentionTable) acquireIntention(
 			if !found.isComplete {
 				waitContext, cancel = context.WithTimeout(ctx, recheckInterval)
 			}
-			lock, err = t.client.Lock(waitContext, member.Resource, member.Mode)
+			lock, err = t.client.Lock(waitContext, member.Resource, member.Mode, t.watchIntention(member))
 			if cancel(); errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 				continue
 			}
@@ -375,6 +376,7 @@ func (s *intentionSet) release() []*loftlock.Lock {
 	}
 	s.table.mutex.Lock()
 	s.isReleased = true
+	delete(s.table.watchers, s)
 	s.table.mutex.Unlock()
 	return s.takeLocks()
 }

@@ -163,6 +163,9 @@ func (p *guardPlan) addPath(r *Resolution, scope Scope, mode loftlock.Mode) erro
 type guardSet struct {
 	table *intentionTable
 	locks []*loftlock.Lock
+	// The mutex of table guards these: the callback of OnScopeBlocking, and the last waiter's mode.
+	callback   func(loftlock.Mode)
+	waiterMode loftlock.Mode
 }
 
 func (g *guardSet) getSequence() (sequence uint64) {
@@ -303,9 +306,13 @@ func (s *scopeRequest) runAttempt(ctx context.Context, guards *guardSet, timeout
 	}
 	for phase, members := range requested {
 		isTry := session.HasNoWait(s.options) && (!s.scope.Enforce || guardPhase(phase) == treePhase)
+		var notification loftlock.Option
+		if guardPhase(phase) != barrierPhase {
+			notification = guards.watchGuards()
+		}
 		// Each batch has its own timeout, so that a large set is not taken for a blocked one.
 		for batch := range slices.Chunk(members, guardBatchSize) {
-			locks, obstacle, err := s.lockBatch(ctx, batch, isTry, timeout)
+			locks, obstacle, err := s.lockBatch(ctx, batch, isTry, timeout, notification)
 			if err == nil && guardPhase(phase) == barrierPhase {
 				err = locks.Unlock(ctx)
 			} else if err == nil {
@@ -335,14 +342,14 @@ func (g *guardSet) addLocks(members []loftlock.SetMember, locks *loftlock.LockSe
 }
 
 func (s *scopeRequest) lockBatch(
-	ctx context.Context, members []loftlock.SetMember, isTry bool, timeout time.Duration,
+	ctx context.Context, members []loftlock.SetMember, isTry bool, timeout time.Duration, notification loftlock.Option,
 ) (locks *loftlock.LockSet, obstacle *loftlock.SetMember, err error) {
 	if isTry {
-		locks, err = s.client.LockAll(ctx, members, session.SelectLabels(s.options), loftlock.NoWait())
+		locks, err = s.client.LockAll(ctx, members, session.SelectLabels(s.options), notification, loftlock.NoWait())
 	} else {
 		limited, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		locks, err = s.client.LockAll(limited, members, session.SelectLabels(s.options))
+		locks, err = s.client.LockAll(limited, members, session.SelectLabels(s.options), notification)
 	}
 	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, loftlock.ErrWouldBlock) {
 		obstacle = &members[0]

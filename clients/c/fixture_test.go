@@ -205,8 +205,8 @@ const (
 	statusPathChanged
 )
 
-// Two values of loftlock_mode.
-const modeCW, modePR = 3, 4
+// Some values of loftlock_mode.
+const modeCW, modePR, modeEX = 3, 4, 6
 
 // The values of loftlock_event_type.
 const (

@@ -169,12 +169,24 @@ func testConversions(f *fixture) {
 }
 
 func testBlocking(f *fixture) {
+	requireSuccess(f, os.Mkdir(f.getPath("shot"), 0o755))
 	d, waiter := f.startDriver(), f.startDriver()
-	for _, command := range []string{"name", "path", "paths"} {
-		d.expect(statusOK, "%s 3 flags=1 EX %s", command, f.getPath("file"))
-		waiter.send("path 0 PR %s", f.getPath("file"))
-		if number := d.waitUntil(eventBlocking, "event 0"); number != 30+modePR {
-			f.Fatalf("the event has the lock and mode %d, expected lock 3 and PR", number)
+	for _, test := range []struct {
+		holder, waiter string
+		mode           uint64
+	}{
+		{"name 3 flags=1 EX %s/comp", "path 0 PR %s/comp", modePR},
+		{"path 3 flags=1 EX %s/comp", "path 0 CW %s/comp", modeCW},
+		{"paths 3 flags=1 EX %s/comp", "path 0 PR %s/comp", modePR},
+		{"path 3 flags=1 PR %s/comp", "path 0 flags=2 EX %s", modeEX},
+		{"paths 3 flags=1 EX %s/comp", "path 0 flags=2 PR %s", modePR},
+		{"path 3 flags=3 EX %s", "path 0 PR %s/comp", modePR},
+		{"paths 3 flags=3 PR %s", "path 0 PW %s/comp", modeEX},
+	} {
+		d.expect(statusOK, test.holder, f.getPath("shot"))
+		waiter.send(test.waiter, f.getPath("shot"))
+		if number := d.waitUntil(eventBlocking, "event 0"); number != 30+test.mode {
+			f.Fatalf("%q beside %q: the event has the lock and mode %d, expected %d", test.waiter, test.holder, number, 30+test.mode)
 		}
 		d.expect(statusOK, "unlock 3")
 		waiter.expectOutcome(statusOK)
@@ -218,8 +230,9 @@ func testEnforcedLock(f *fixture) {
 	})
 	clustertest.WaitUntil(f, "the mount serves", func() bool { return unix.Access(mountpoint+"/shot", unix.F_OK) == nil })
 	d, other := f.startDriver(), f.startDriver()
-	d.expect(statusOK, "path 0 flags=6 EX mount/shot")
+	d.expect(statusOK, "path 0 flags=7 EX mount/shot")
 	other.send("open 0 mount/shot/comp")
+	d.waitUntil(eventBlocking, "event 0")
 	d.expect(statusOK, "open 1 mount/shot/new")
 	d.expect(statusOK, "paths 1 EX mount/shot/comp mount/shot/new %s", strings.Join(listFrames("mount/shot", 20), " "))
 	d.expect(statusOK, "path 2 EX mount/shot/missing/frame")

@@ -139,10 +139,12 @@ func (s *server) acquireLock(ctx context.Context, r *request) (message, *heldLoc
 	if labels != "" {
 		held.options = append(held.options, loftlock.WithLabels(labels))
 	}
+	var reportWaiter func(loftlock.Mode)
 	if id := r.lockID; r.hasFlag(flagNotify) {
-		held.options = append(held.options, loftlock.OnBlocking(func(_ *loftlock.Lock, mode loftlock.Mode) {
+		reportWaiter = func(mode loftlock.Mode) {
 			s.host.sendMessage(message{messageType: controlBlocking, value: encodeMode(mode), number: id})
-		}))
+		}
+		held.options = append(held.options, loftlock.OnBlocking(func(_ *loftlock.Lock, mode loftlock.Mode) { reportWaiter(mode) }))
 	}
 	err = retryAfterRefusal(ctx, r, func() (err error) {
 		held.grant, err = s.requestGrant(ctx, r, members, held.listOptions(r))
@@ -150,6 +152,9 @@ func (s *server) acquireLock(ctx context.Context, r *request) (message, *heldLoc
 	})
 	if err != nil {
 		return newReply(err), nil
+	}
+	if paths, hasPaths := held.grant.(interface{ OnScopeBlocking(func(loftlock.Mode)) }); hasPaths && reportWaiter != nil {
+		paths.OnScopeBlocking(reportWaiter)
 	}
 	lock, isOpaque := held.grant.(*loftlock.Lock)
 	held.isLocal = isOpaque && lock.Path() == 0
