@@ -48,3 +48,10 @@ These are from four cores of a shared virtual machine, on which waking an idle c
 The gain is larger than the two wake-ups, because the helper's calls then follow each other closely enough for its rings to the daemon. It needs a free core for each of the three processes: on two cores a pair
 took 93 to 118 µs instead of 133 to 256, and on three 34 to 113 µs. `sched_yield` in the loops gave 86 to 89 µs on two cores, since the scheduler often ran the same thread again, and was dropped.
 A mailbox in shared memory could save part of the remaining 13 µs over Go. It was not built, because the socket also decides the race between a timeout and a grant.
+
+With a remote master, letting only the helper spin for the next request gave 393 to 412 µs against 383 to 541, and for a path 777 to 937 µs against 682 to 956. That is within the noise, and was dropped.
+
+## Notifications across trees
+
+A model-made test found that `LOFTLOCK_NOTIFY` missed a waiter for a tree above the path, and any below a tree lock: only the path's own names had the callback. Passing `OnBlocking` on to guards and
+intentions would hand existing callbacks a lock that other path locks share, so `OnScopeBlocking` has no lock.
