@@ -55,3 +55,25 @@ A proxy counted its unanswered replays in the table that they had left, and sent
 At 40 ms, with 12 daemons on cores that were 87% busy, the longest wait was 2.9 s. Without a delay, five daemons needed 1.7 to 2.3 s beside such load, and 3.9 to 9.4 s before these changes. Neither meets the target.
 
 A crash during a replay and a replay beside a pending fence are unchanged. Both depend on a node having one predecessor, which leaves the view as a whole.
+
+## Against the release
+
+`BenchmarkRestart` ran the daemons of da295f6 and of this work alternately, three times each with two restarts, one by SIGTERM and one by SIGKILL. Both had the present Go client.
+Five daemons and the client shared 4 cores of a machine with a load average of 48 to 80. At 40 ms, a proxy delays the links to two of the four other nodes. The ranges cover all six restarts.
+
+| 1.25 million locks | da295f6 | Now | da295f6 at 40 ms | Now at 40 ms |
+|---|---|---|---|---|
+| Three on each frame, as a studio's readers hold | 0.79–1.25 s | 0.47–0.64 s | 2.3–2.7 s | 0.58–0.98 s |
+| One on each frame | 1.9–2.6 s | 0.87–1.18 s | 5.6–6.1 s | 1.1–1.5 s |
+| The same in random order | 2.2–3.3 s | 1.1–1.4 s | | |
+| One on each file, in directories of 30 | 2.2–3.6 s | 1.1–1.8 s | 7.3–7.9 s | 1.7–2.0 s |
+| One on each file, all in one directory | 3.1–4.8 s | 2.5–4.0 s | | |
+
+So the target of 1 s holds for the first row, is marginal for the second, and is missed by the others. That of 2 s holds in all but one restart, which took 2.01 s. One directory at 40 ms took 4.7 to 5.7 s in a single earlier run.
+
+Nearly all of the gain is that of the batches above. The client now hashes its scattered records on four goroutines, which takes 64 to 70 ms instead of 126 to 161 ms.
+
+The successor's event loop is busy for most of the wait, and its profile is flat: 27% for taking the replays, 13% for decoding them and their names, 10% for the answers, and 22% in the kernel.
+Two ideas were dropped unbuilt. Reusing the batches' buffers would save 3%, with memory that the cap does not count. Sorting a large directory by fragment would send each child's replays before its seal is known.
+
+The first runs had waits of exactly 3.0 s. A cluster whose epoch has skipped to its [limit](../docs/membership.md#epochs-after-a-restore) gets one view every 2 s until it has saved some, and a restart takes two. The benchmark now pauses for 4 s before each.
