@@ -233,7 +233,7 @@ func (fs *fileSystem) checkPossibleAppend(opened *handle, in *fuse.WriteIn, size
 	}
 	defer closeDescriptor(descriptor)
 	overwritten := make([]byte, in.Size)
-	if _, err := readFull(descriptor, overwritten, int64(in.Offset)); err != nil || !isZero(overwritten) {
+	if _, err := readFull(descriptor, overwritten, int64(in.Offset), unknownSize); err != nil || !isZero(overwritten) {
 		return errPossibleAppend
 	}
 	return nil

@@ -70,7 +70,7 @@ func (h *handle) readAt(buffer []byte, offset int64) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	return readFull(descriptor, buffer, offset)
+	return readFull(descriptor, buffer, offset, h.node.getTrustedSize())
 }
 
 // copyProgram returns a memory file with the size bytes of program, if user may execute it.

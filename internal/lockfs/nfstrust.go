@@ -59,6 +59,15 @@ func (n *node) getStatFlags() int {
 	return 0
 }
 
+// getTrustedSize returns unknownSize unless the NFS client's size is current.
+func (n *node) getTrustedSize() int64 {
+	var stat unix.Statx_t
+	if n.getTrust() == nil || readStatWithFlags(n.descriptor, "", unix.AT_STATX_DONT_SYNC, &stat) != nil {
+		return unknownSize
+	}
+	return int64(stat.Size)
+}
+
 // canTrust reports whether the node's lock modes rule out a change of target. A directory keeps the client's own timeouts, and
 // so shows the files that another program has added on the server.
 func canTrust(target *node) bool {

@@ -2,6 +2,7 @@
 # Compares permissions and times on `loftlock mount` with those on its NFS source, counts its requests, and tests shared mappings on the
 # guest's kernel, which is older than Linux 6.6. One guest is the server and has two clients with separate caches.
 # Usage: test/guest/nfs-semantics.sh [NFS_VERSION...]. LOFTLOCK_BINARY replaces the binary that is built from the checkout.
+# LOFTLOCK_NFS_DELAY, such as 10ms, delays each request to the server.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 # shellcheck source=test/guest/guest.sh
@@ -27,6 +28,14 @@ run_in_guest 1 bash -e <<-END
 	systemd-run -q -u cluster loftlock cluster up --nodes 2 --dir /cluster --fence-method lease --failure-timeout 20s
 END
 wait_until 120 run_in_guest 1 'journalctl -u cluster -o cat | grep -q ^ready'
+
+if [[ -n ${LOFTLOCK_NFS_DELAY:-} ]]; then
+	run_in_guest 1 bash -e <<-END
+		tc qdisc add dev lo root handle 1: prio bands 4
+		tc qdisc add dev lo parent 1:4 netem delay $LOFTLOCK_NFS_DELAY
+		tc filter add dev lo parent 1: protocol ip u32 match ip dport 2049 0xffff flowid 1:4
+	END
+fi
 
 failure_count=0
 for version in "$@"; do

@@ -1,4 +1,4 @@
-"""Print the NFS requests of a studio's access patterns, on plain NFS and through the mount.
+"""Print the NFS requests and times of a studio's access patterns, on plain NFS and through the mount.
 
 Usage: nfs_costs.py EXPORTED_DIRECTORY NFS_MOUNTPOINT MOUNTPOINT OTHER_MOUNTPOINT
 The exit status is 1 if a repeated read through the mount sends more requests than MAX_REPEATED_COUNT.
@@ -14,6 +14,8 @@ from pathlib import Path
 
 USER_ID = 1000
 FILE_COUNT = 200
+MODULE_COUNT = 50
+SEARCH_PATH_COUNT = 5
 # It exceeds the timeouts of the mount's kernel caches, and the NFS client's shortest one.
 REPETITION_DELAY_SECONDS = 8
 # A directory's attributes can expire. The mount's probe adds one GETATTR in each second.
@@ -25,6 +27,9 @@ READ_SCRIPTS = {
     "small files": f'test "$(cat assets/* | wc -c)" = {FILE_COUNT * 4096}',
     "failed stats": "for name in $(seq 200); do test ! -e search/$((name % 4))/$name; done",
     "find": 'test -z "$(find search -name x)"',
+    "job launch": (
+        f"PYTHONPATH=$(seq -s : -f job/%g 0 {SEARCH_PATH_COUNT - 1}) python3 -B job/launch.py"
+    ),
 }
 WRITE_SCRIPTS = {
     "write 2 MiB in 4 KiB calls": "dd if=/dev/zero of=output/frame bs=4k count=512 status=none",
@@ -38,6 +43,8 @@ def prepare_files(root: Path) -> None:
         "assets",
         "output",
         "trusted",
+        "job/textures",
+        *(f"job/{index}" for index in range(SEARCH_PATH_COUNT)),
         *(f"search/{index}" for index in range(4)),
     ):
         (root / name).mkdir(parents=True)
@@ -49,6 +56,13 @@ def prepare_files(root: Path) -> None:
     for index in range(FILE_COUNT):
         (root / f"frames/beauty.{index:04}.exr").touch()
         (root / f"assets/{index}_prop.usd").write_bytes(bytes(4096))
+        (root / f"job/textures/{index:04}.tx").write_bytes(bytes(5000))
+    for index in range(MODULE_COUNT):
+        (root / f"job/{index % SEARCH_PATH_COUNT}/module{index}.py").write_text("x = 1")
+    (root / "job/launch.py").write_text(
+        f"for index in range({MODULE_COUNT}): __import__(f'module{{index}}')\n"
+        f"for index in range({FILE_COUNT}): open(f'job/textures/{{index:04}}.tx').read()\n"
+    )
 
 
 def read_request_counts(nfs_mountpoint: str) -> collections.Counter[str]:
@@ -68,6 +82,7 @@ def read_request_counts(nfs_mountpoint: str) -> collections.Counter[str]:
 
 def measure_script(label: str, script: str, directory: str, nfs_mountpoint: str) -> int:
     previous_counts = read_request_counts(nfs_mountpoint)
+    start_time = time.monotonic()
     subprocess.run(
         ["sh", "-ec", f"cd {directory}; {script}"],
         user=USER_ID,
@@ -75,8 +90,12 @@ def measure_script(label: str, script: str, directory: str, nfs_mountpoint: str)
         extra_groups=[],
         check=True,
     )
+    duration = time.monotonic() - start_time
     counts = read_request_counts(nfs_mountpoint) - previous_counts
-    print(f"{label}: {counts.total()} {dict(counts.most_common(5))}", flush=True)
+    print(
+        f"{label}: {duration:.2f} s, {counts.total()} {dict(counts.most_common(6))}",
+        flush=True,
+    )
     return counts.total()
 
 
@@ -99,10 +118,10 @@ def measure_all(nfs_mountpoint: str, mountpoint: str) -> bool:
             count = measure_script(
                 f"{name}, repeated, {target}", script, directory, nfs_mountpoint
             )
-            is_within_limit &= (
-                target == "plain"
-                or count <= MAX_REPEATED_COUNT + time.monotonic() - start_time
-            )
+            max_count = MAX_REPEATED_COUNT + time.monotonic() - start_time
+            if name == "job launch":
+                max_count += SEARCH_PATH_COUNT
+            is_within_limit &= target == "plain" or count <= max_count
     return is_within_limit
 
 
