@@ -62,7 +62,7 @@ func (fs *fileSystem) prefetchFiles(parent *node, names []string, willOpen bool,
 	for _, child := range children {
 		switch {
 		case user == nil:
-		case child.isDirectory() && fs.scans.isRemoteSite.Load():
+		case child.isDirectory() && (willOpen || fs.scans.isRemoteSite.Load()):
 			go fs.gate.runTask(func() { fs.prefetchAccessLocks(child) })
 		case !child.isDirectory() && fs.source.isNFS:
 			fs.startWithReference(child, func() { fs.prefetchAttributes(child, *user) })

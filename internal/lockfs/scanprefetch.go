@@ -148,7 +148,7 @@ func (p *scanPrefetcher) runScan(scan *directoryScan, step scanStep) {
 			names = p.recognizeOrder(step.directory, scan)
 		}
 		fs.mutex.Lock()
-		opensFiles := step.previousChild == nil || step.previousChild.wasOpened
+		opensFiles := step.previousChild == nil || step.previousChild.wasOpened || step.previousChild.wasListed
 		fs.mutex.Unlock()
 		for len(names) > 0 && fs.prefetchFiles(step.directory, names[:min(len(names), scanBatchSize)], opensFiles, &user) {
 			names = names[min(len(names), scanBatchSize):]
