@@ -183,3 +183,40 @@ With the defaults, 208,000 files stayed cached in 941 MiB, or 4.6 KiB each. With
 metadata, and kept the collector running at that limit. The larger default also exposed two timeouts. A stop searched all nodes for each 1,024 revocations, and a successor could not restore 208,000 files within 10 s
 on the loaded machine. A handover now evicts down to 32,768 files first, while calls continue. It took 42 s in all, and the stop of the trimmed cache 2.6 s.
 
+
+## Wake-ups
+
+In a virtual machine, a request cost 55 to 90 µs of which its handler took about 10. The rest was the wake-up of a worker, and of the caller. The figures are microseconds for one call, on tmpfs
+and 4 cores that other work shared: the median and range of three runs, with the variants in turn. Differences below a fifth mean nothing.
+
+| Change | Row | Without | With | Kept |
+|---|---|---|---|---|
+| The worker that has replied polls the device for 100 µs | Open, read and close | 160 (159–162) | 110 (110–126) | Yes |
+| | A write of 4 KiB | 81 (81–87) | 55 (55–63) | |
+| | A first read | 597 (520–635) | 333 (322–444) | |
+| For 40 µs | The same three | | 112; 58; 412 | No |
+| For 100 µs, beside four busy loops | Open; write; create, of five runs | 171; 69; 1,675 | 195; 59; 1,376 | |
+| No goroutine for a wait's signal, or for an idle size synchronization | A `flock` pair; an `fcntl` pair | 510; 559 | 409; 459 | Yes |
+| A rename's queries in one write, and empty dumps answered in the daemon's loop | Rename, 863 in da295f6 | 1,507 (1,271–2,105) | 1,344 (1,223–1,398) | Yes |
+| One refresh of a rename's directory, and no `/proc` read in its lookup | Rename, 664 in da295f6 | 1,344, in the run above | 781 (639–902), and 633 with polling | Yes |
+| Access locks for the subdirectories that a scan lists | A cold `find` in ms, four runs | 68 to 115 | 49 to 67 | Yes |
+| `nanosleep` for the first polls of a caller, since the runtime's timer takes 1 ms | Appends of 4 nodes; unlinks of 4 nodes | 1,725; 659 | 2,336; 657 | No |
+
+I had taken the four queries for the cause of the slow rename. Most of it was the mount's own `stat` of the directory, which ran once for each of the two names.
+
+Polling first made a rename slower, 1,794 instead of 1,344. The worker now often has a request before its caller sleeps, so `/proc/PID/syscall` said "running", and the pause of 20 µs before the next read took 1 ms.
+While a worker polls, the device wakes no other. So it stops after three misses, for up to 1,024 replies: on busy cores the caller waits for the poller's processor.
+
+The rows with several nodes have a flat profile. They wait for round trips, of which an append beside three other writers needs 13 lock operations.
+
+## Replacing a large cache
+
+Replacing a mount with 80,000 cached files took 22.9 s, and with 120,000 it failed on loaded cores with 17,185 unfinished revocations. The eviction counted only the revocations that had begun, so it ran ahead of them.
+And each dropped its file's pages on a locked thread, a thousand of which handed the mount's mutex to each other with two futex calls. With a window of 1,024 nodes, and a direct notification for a closed file, it takes 4.2 s.
+
+The live heap of a file that has been read is 3.4 KiB: 1,040 bytes for the node, 800 for four cache entries, 560 for the replay's records, 620 for the locks and their callbacks, and the rest in small pieces. No part is worth
+a change of its own.
+
+## The end of a file on NFS
+
+The check for a read error, which reads again after a short count, sent a second `READ` for each file whose size is no multiple of a page. A read that ends at the size of a trusted file now needs none.

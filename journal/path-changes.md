@@ -41,6 +41,7 @@ The mount sees each change before it happens, so there it prevents what the hold
 | **Query the holders; refuse two jobs, and lock for the holder only a file that leaves its path** | Chosen |
 
 A rename pays four concurrent queries: its median rose from 0.8 to 2.1–2.4 ms on a machine with a load of 100, and that of a creation with a rename from 2.9 to 4.2–4.7 ms.
+mount-speed.md has the real cause, and its fix.
 
 The mount polls for the end of that holder, and also looks when a failed try-lock passes the file's close barrier. It gives the lock up to a waiter of the holder's own job.
 The first version asked only for entry names, and missed a holder whose directory had been created under the lock.
