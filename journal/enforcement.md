@@ -38,7 +38,8 @@ A guard is named after an entry, so `mv file moved` by the holder let other node
 | **The mount takes that guard in a session with the holder's process ID** | Chosen. Every mount and client already exempts a holder's descendants |
 
 The guard is awaited with no other lock held, since a call of another node can hold the entry's access lock while it waits for the directory. So the change finds the need under its
-locks, gives them up, and is repeated. A call without a job pays nothing. A directory that is renamed cannot get a guard on its old entry in bounded time, since any file below it may be open.
+locks, gives them up, and is repeated. A call without a job pays nothing. The first version took a guard that the mount still held for an earlier lock of the same process for the job's own, and
+released it with that lock. A guard now lasts until all its origins have ended. A directory that is renamed cannot get a guard on its old entry in bounded time, since any file below it may be open.
 
 ## `flock` within a job
 

@@ -421,6 +421,30 @@ func TestEnforcementFollowsRenameByHolder(t *testing.T) {
 	}
 }
 
+// The mount finds the end of the first lock only by polling, so it still has that one's guard on the new name.
+func TestEnforcementFollowsRenameUnderNextLockOfProcess(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	client, path := clustertest.Dial(f, f.cluster, 1), f.mounts[0].getPath("file")
+	var lock *pathlock.Lock
+	for range 2 {
+		if lock != nil {
+			f.check(lock.Unlock(f.Context()))
+		}
+		var err error
+		lock, err = pathlock.AcquireScope(f.Context(), client, loftlock.File{Path: path}, loftlock.Write, loftlock.EX, pathlock.Scope{Enforce: true})
+		f.check(err)
+		f.writeFile(path, "ne")
+		f.check(os.Rename(path, f.mounts[0].getPath("moved")))
+	}
+	read := f.startRead(f.mounts[1].getPath("moved"))
+	f.waitForAccessWaiters(1)
+	f.expectPending("the read", read)
+	f.writeFile(f.mounts[0].getPath("moved"), "new")
+	f.check(lock.Unlock(f.Context()))
+	f.waitForResults(read)
+}
+
 func TestEnforcementCoversDirectoryThatReplacesRenamedOne(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, "has the content")

@@ -24,7 +24,7 @@ const handoverVersion = 1
 const savedSlotCount = nameSlot + 1
 
 // formatLevel rises instead if only an older successor would be wrong, so that this release can still replace an older one.
-const formatLevel = 4
+const formatLevel = 5
 
 // descriptorIndex selects one of the descriptors that come with a mountState, or is noDescriptor.
 type descriptorIndex int

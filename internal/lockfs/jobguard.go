@@ -27,16 +27,17 @@ const jobGuardTimeout = 5 * time.Second
 // errNeedsGuard ends a change before it has begun; see guardedChange.run. As after a restart, the state of its system call is kept.
 var errNeedsGuard = fmt.Errorf("the change needs a further guard: %w", unix.ESTALE)
 
-// savedJobGuard describes a jobGuard: the guard of Entry is held for as long as Origin is.
+// savedJobGuard describes a jobGuard: the guard of Entry is held for process PID, for as long as any of Origins is.
 type savedJobGuard struct {
-	Entry  accesslock.Entry
-	Origin accesslock.JobLock
+	Entry   accesslock.Entry
+	PID     int32
+	Origins []accesslock.JobLock
 }
 
 // jobGuard is a guard that the mount holds for a job.
 type jobGuard struct {
-	savedJobGuard
-	watch   holderWatch
+	holderWatch
+	entry   accesslock.Entry
 	session *session
 	locks   []*loftlock.Lock
 }
@@ -48,12 +49,14 @@ type jobGuardTable struct {
 	byResource sync.Map
 }
 
-// acquireGuard precedes startGuard. A guard that is inherited in a handover has passed its barrier.
-func (t *jobGuardTable) acquireGuard(ctx context.Context, saved savedJobGuard, isInherited bool) (*jobGuard, error) {
-	fs, pid := t.fs, saved.Origin.Holder.PID
+// acquireGuard keeps the guard until its origins have ended. One that is inherited in a handover has passed its barrier.
+func (t *jobGuardTable) acquireGuard(ctx context.Context, saved savedJobGuard, isInherited bool) error {
+	fs, pid := t.fs, saved.PID
 	summary, guard, barrier := fs.accessLocks.ListGuardLocks(saved.Entry)
-	g := &jobGuard{savedJobGuard: saved, session: fs.daemon.referenceSession(fs.lifetime, pid, fs.advisory.restoreHolders)}
-	g.watch = holderWatch{fs: fs, held: saved.Origin.Resource, proxied: guard.Resource, holder: saved.Origin.Holder, yieldMode: loftlock.PR}
+	g := &jobGuard{
+		holderWatch: holderWatch{fs: fs, proxied: guard.Resource, yieldMode: loftlock.PR, origins: slices.Clone(saved.Origins)},
+		entry:       saved.Entry, session: fs.daemon.referenceSession(fs.lifetime, pid, fs.advisory.restoreHolders),
+	}
 	var err error
 	if g.session.PID != pid { // The job would wait for a guard of the shared session.
 		err = unix.EBUSY
@@ -66,7 +69,7 @@ func (t *jobGuardTable) acquireGuard(ctx context.Context, saved savedJobGuard, i
 		}
 		return granted
 	}
-	g.locks = []*loftlock.Lock{lock(summary), lock(guard, loftlock.InlineNotifications(), g.watch.notifyOfBlocking())}
+	g.locks = []*loftlock.Lock{lock(summary), lock(guard, loftlock.InlineNotifications(), g.notifyOfBlocking())}
 	if !isInherited {
 		if passed := lock(barrier); err == nil {
 			err = passed.Unlock(ctx)
@@ -74,44 +77,39 @@ func (t *jobGuardTable) acquireGuard(ctx context.Context, saved savedJobGuard, i
 	}
 	if err != nil {
 		g.release()
-		return nil, err
+		return err
 	}
-	return g, nil
+	t.byResource.Store(g.proxied, g)
+	watchContext, cancel := context.WithCancel(fs.lifetime)
+	go g.pollHolder(watchContext, func() {
+		g.release() // No query that follows the deletion may show the guard.
+		t.byResource.CompareAndDelete(g.proxied, g)
+		cancel()
+	})
+	return nil
 }
 
 func (g *jobGuard) release() {
 	for _, lock := range slices.Backward(g.locks) {
 		if lock != nil {
-			_ = lock.UnlockAsync() // It fails only if the lock is lost.
+			_ = lock.Unlock(g.fs.lifetime) // It fails only if the lock is lost.
 		}
 	}
-	g.watch.fs.daemon.dropSession(g.session)
+	g.fs.daemon.dropSession(g.session)
 }
 
-// startGuard keeps g until its origin has ended.
-func (t *jobGuardTable) startGuard(g *jobGuard) {
-	t.byResource.Store(g.watch.proxied, g)
-	ctx, cancel := context.WithCancel(t.fs.lifetime)
-	go g.watch.pollHolder(ctx, func() {
-		t.byResource.CompareAndDelete(g.watch.proxied, g)
-		g.release()
-		cancel()
-	})
-}
-
-// resolveOrigin returns the job's own lock for one that may be a jobGuard.
-func (t *jobGuardTable) resolveOrigin(origin accesslock.JobLock) accesslock.JobLock {
-	value, _ := t.byResource.Load(origin.Resource)
-	if g, isProxy := value.(*jobGuard); isProxy {
-		return g.Origin
-	}
-	return origin
+// findGuard returns nil unless the mount holds the guard of entry.
+func (t *jobGuardTable) findGuard(entry accesslock.Entry) *jobGuard {
+	_, guard, _ := t.fs.accessLocks.ListGuardLocks(entry)
+	value, _ := t.byResource.Load(guard.Resource)
+	found, _ := value.(*jobGuard)
+	return found
 }
 
 func (t *jobGuardTable) save() (saved []savedJobGuard) {
 	for _, value := range t.byResource.Range {
 		g, _ := value.(*jobGuard)
-		saved = append(saved, g.savedJobGuard)
+		saved = append(saved, savedJobGuard{g.entry, g.session.PID, g.listOrigins()})
 	}
 	return saved
 }
@@ -119,11 +117,9 @@ func (t *jobGuardTable) save() (saved []savedJobGuard) {
 // restore needs sessions that have inherited the locks of saved.
 func (t *jobGuardTable) restore(saved []savedJobGuard) error {
 	for _, next := range saved {
-		g, err := t.acquireGuard(t.fs.lifetime, next, true)
-		if err != nil {
-			return fmt.Errorf("the guard of %q in inode %d for process %d: %w", next.Entry.Name, next.Entry.Inode, next.Origin.Holder.PID, err)
+		if err := t.acquireGuard(t.fs.lifetime, next, true); err != nil {
+			return fmt.Errorf("the guard of %q in inode %d for process %d: %w", next.Entry.Name, next.Entry.Inode, next.PID, err)
 		}
-		t.startGuard(g)
 	}
 	return nil
 }
@@ -139,68 +135,61 @@ type guardedChange struct {
 // run runs operation under the access locks of source, and repeats it with each guard that it has lacked. It waits for a
 // guard without any other lock, since the users of that entry may need those to finish.
 func (c *guardedChange) run(operation func() fuse.Status) fuse.Status {
-	attempt := func() fuse.Status { return c.source.run(nil, operation) }
-	table := &c.source.jobGuards
-	var guards []*jobGuard
-	status := attempt()
-	for c.missing != nil {
-		g, err := c.waitForMissingGuard()
-		if c.missing = nil; g != nil {
-			guards = append(guards, g)
+	for {
+		c.missing = nil
+		if status := c.source.run(nil, operation); c.missing == nil {
+			return status
 		}
-		if status = toStatus(err); err == nil {
-			status = attempt()
+		if err := c.waitForMissingGuard(); err != nil {
+			return toStatus(err)
 		}
 	}
-	for _, g := range guards {
-		if status.Ok() {
-			table.startGuard(g)
-		} else {
-			g.release()
-		}
-	}
-	return status
 }
 
-// waitForMissingGuard returns neither a guard nor an error after a timeout, unless the entry is a directory that is in use.
-func (c *guardedChange) waitForMissingGuard() (*jobGuard, error) {
+// waitForMissingGuard returns no error after a timeout, unless the entry is a directory that is in use.
+func (c *guardedChange) waitForMissingGuard() error {
 	fs := c.source.fileSystem
+	fs.calls.getCall(c.source.from.threadID).releaseRetained() // A restarted call has the access lock of the entry.
 	ctx, cancel := c.source.from.newContext(fs.lifetime, false)
 	defer cancel()
 	limited, cancelLimited := context.WithTimeout(ctx, jobGuardTimeout)
 	defer cancelLimited()
-	g, err := fs.jobGuards.acquireGuard(limited, *c.missing, false)
-	if !errors.Is(err, context.DeadlineExceeded) {
-		return g, err
+	if err := fs.jobGuards.acquireGuard(limited, *c.missing, false); !errors.Is(err, context.DeadlineExceeded) {
+		return err
 	}
 	_, guard, barrier := fs.accessLocks.ListGuardLocks(c.missing.Entry)
 	for _, member := range []loftlock.SetMember{guard, barrier} {
 		dump, err := fs.queryLocks(ctx, member.Resource)
 		if err != nil {
-			return nil, cmp.Or(context.Cause(ctx), err)
+			return cmp.Or(context.Cause(ctx), err)
 		}
 		if slices.ContainsFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
 			return !isSilentHolder(holder) && !holder.Mode.ConflictsWith(loftlock.PR) && holder.AgeSeconds > 0
 		}) {
-			return nil, unix.EBUSY
+			return unix.EBUSY
 		}
 	}
-	return nil, nil //nolint:nilnil // The next attempt finds another job's guard, or waits again for a silent node.
+	return nil // The next attempt finds another job's guard, or waits again for a silent node.
 }
 
 func getAccessEntry(name entryName) accesslock.Entry {
 	return accesslock.Entry{Inode: name.parent.inode, Name: name.name}
 }
 
-// requireGuard returns errNeedsGuard if origin is not nil, and its job has no guard on name.
-func (c *guardedChange) requireGuard(ctx context.Context, name entryName, origin *accesslock.JobLock) error {
-	if origin == nil {
+// requireGuard returns errNeedsGuard unless the caller's job has a guard on name, or origins is empty.
+func (c *guardedChange) requireGuard(ctx context.Context, name entryName, origins ...accesslock.JobLock) error {
+	if len(origins) == 0 {
 		return nil
 	}
-	if found, err := c.source.accessLocks.FindJobGuard(ctx, c.source.from.threadID, getAccessEntry(name)); found != nil || err != nil {
-		return err
+	entry := getAccessEntry(name)
+	if held := c.source.jobGuards.findGuard(entry); held == nil {
+		if found, err := c.source.accessLocks.FindJobGuard(ctx, c.source.from.threadID, entry); found != nil || err != nil {
+			return err
+		}
+	} else if held.addOrigins(origins) { // It may be left from an earlier lock of the same process.
+		return nil
 	}
-	c.missing = &savedJobGuard{getAccessEntry(name), c.source.jobGuards.resolveOrigin(*origin)}
+	c.missing = &savedJobGuard{entry, origins[0].Holder.PID, origins}
 	return errNeedsGuard
 }
 
@@ -217,8 +206,13 @@ func (c *guardedChange) coverMove(ctx context.Context, m move) error {
 		if !c.source.hold.MayHaveJobGuard(entry) {
 			continue
 		}
-		if origin, err := c.source.accessLocks.FindJobGuard(ctx, c.source.from.threadID, entry); origin != nil || err != nil {
-			return cmp.Or(err, c.requireGuard(ctx, m.destination, origin))
+		if held := c.source.jobGuards.findGuard(entry); held != nil {
+			return c.requireGuard(ctx, m.destination, held.listOrigins()...)
+		}
+		if origin, err := c.source.accessLocks.FindJobGuard(ctx, c.source.from.threadID, entry); err != nil {
+			return err
+		} else if origin != nil {
+			return c.requireGuard(ctx, m.destination, *origin)
 		}
 	}
 	return nil
@@ -230,7 +224,10 @@ func (c *guardedChange) coverRemovedDirectory(ctx context.Context, name entryNam
 		return nil // The removal fails.
 	}
 	origin, err := c.source.accessLocks.FindJobGuardIn(ctx, c.source.from.threadID, directory.inode)
-	return cmp.Or(err, c.requireGuard(ctx, name, origin))
+	if origin == nil {
+		return err
+	}
+	return c.requireGuard(ctx, name, *origin)
 }
 
 // coverRemovedSymlink requires a guard on the name of link if the process of writer, whose path ends in link, has an enforced lock.
@@ -249,5 +246,5 @@ func (c *guardedChange) coverRemovedSymlink(ctx context.Context, link *node, wri
 	fs.mutex.Lock()
 	name := entryName{link.parent, link.name}
 	fs.mutex.Unlock()
-	return c.requireGuard(ctx, name, &writer)
+	return c.requireGuard(ctx, name, writer)
 }

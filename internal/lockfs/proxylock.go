@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
 )
 
 // A proxy is a file's flock resource that the mount holds for a path lock, whose file has left its path; see pathchanges.go.
@@ -45,7 +46,8 @@ func (p *proxyLock) getResource(family string) loftlock.Resource {
 // newProxy precedes start.
 func (fs *fileSystem) newProxy(ctx context.Context, saved savedProxy) (_ *proxyLock, err error) {
 	p := &proxyLock{savedProxy: saved, holderWatch: holderWatch{
-		fs: fs, held: loftlock.Resource{Lockspace: fs.lockspace, Name: saved.HeldName}, holder: saved.Holder, yieldMode: loftlock.EX,
+		fs: fs, yieldMode: loftlock.EX,
+		origins: []accesslock.JobLock{{Resource: loftlock.Resource{Lockspace: fs.lockspace, Name: saved.HeldName}, Holder: saved.Holder}},
 	}}
 	p.proxied = p.getResource(flockFamily)
 	p.lock, err = lockWithRetry(ctx, fs.client, p.proxied, saved.Holder.Mode, loftlock.NoWait(), loftlock.InlineNotifications(), p.notifyOfBlocking())

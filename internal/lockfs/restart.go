@@ -252,14 +252,22 @@ func (c *systemCall) forgetRestartedRequest() {
 	c.restart, c.staleTime, c.remainingLookupCount = nil, time.Now(), maxWalkLookupCount
 }
 
-// finish follows the final request of a call.
-func (c *systemCall) finish() {
+// releaseRetained ends the locks of retainUntilFinish early.
+func (c *systemCall) releaseRetained() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, unpin := range c.unpinRetained {
 		unpin()
 	}
-	c.lookups, c.restart, c.unpinRetained = [2]lookupResult{}, nil, nil
+	c.unpinRetained = nil
+}
+
+// finish follows the final request of a call.
+func (c *systemCall) finish() {
+	c.releaseRetained()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lookups, c.restart = [2]lookupResult{}, nil
 	c.staleTime, c.remainingLookupCount = time.Time{}, 0
 }
 

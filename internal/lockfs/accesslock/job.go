@@ -22,6 +22,11 @@ type JobLock struct {
 	Holder   loftlock.LockEntry
 }
 
+// IsSameGrant ignores the fields that differ between two listings.
+func (l JobLock) IsSameGrant(other JobLock) bool {
+	return l.Resource == other.Resource && l.Holder.PID == other.Holder.PID && l.Holder.Sequence == other.Holder.Sequence
+}
+
 // FindJobGuard returns the exclusive guard that the job of threadID has on entry, or nil.
 func (t *Table) FindJobGuard(ctx context.Context, threadID uint32, entry Entry) (*JobLock, error) {
 	return t.findJobLock(ctx, threadID, new(Access).getKey(entry))
