@@ -26,7 +26,7 @@ run_scenario() {
 }
 
 run_scenario studio "$steady_fields"', handoff_p99: .latency.release_to_grant.p99_us, revocation_p99: .latency.reader_revocation.p99_us,
-	imbalance: .mastery_max_over_mean, shot_s: .hot_shots.median_seconds_to_local' \
+	conflict_p99: .latency.conflicting.p99_us, imbalance: .mastery_max_over_mean, shot_s: .hot_shots.median_seconds_to_local' \
 	--nodes 96 --resources 3000000 --memory-cap 150MB --names mixed --duration 11s --echo-duration 2s
 run_scenario job-launch "$latency_fields"', local: .no_network_fraction' \
 	--scenario job-launch --nodes 96 --resources 3000000 --memory-cap 150MB --names mixed --duration 11s --echo-duration 0
