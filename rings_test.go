@@ -58,6 +58,16 @@ func TestClientWithRings(t *testing.T) {
 	requireEqual(t, "the value", value, loftlock.Value{7})
 }
 
+// BenchmarkLocalMaster locks and unlocks back to back through a real daemon.
+func BenchmarkLocalMaster(b *testing.B) {
+	client := clustertest.Dial(b, clustertest.Start(b, localcluster.Options{NodeCount: 1}), 1)
+	b.ReportAllocs()
+	defer reportCPUUse(b)()
+	for b.Loop() {
+		lockAndUnlock(b, client)
+	}
+}
+
 func TestHotClientWorksWhenRingsAreRefused(t *testing.T) {
 	f := newFixture(t) // Its daemon refuses them.
 	done := startCall(func() error {

@@ -85,6 +85,9 @@ func TestCorruptedRingsAffectOnlyTheirClient(t *testing.T) {
 			for !isDone.Load() {
 				memory[rand.N(len(memory))] = byte(rand.N(256))
 				memory[rand.N(2)*len(memory)/2] = byte(rand.N(256)) // the lowest byte of a control word
+				if round%2 == 1 {
+					_ = unix.Madvise(memory, unix.MADV_REMOVE) // If it is permitted, the daemon's next access gets a new page.
+				}
 			}
 		})
 		for id := range uint32(100) {
