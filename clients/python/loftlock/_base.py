@@ -287,8 +287,8 @@ class BaseLock(metaclass=_LockType):
     def _release(self, task: object, force: bool = False) -> Steps[None]:
         with mutex:
             hold = self._find_hold(task)
-            if hold is None and force:
-                hold = next(filter(Hold.has_owner_ended, self._holds.values()), None)
+            if force and (hold is None or not hold.has_grant()):
+                hold = next(filter(Hold.has_owner_ended, self._holds.values()), hold)
             if hold is None:
                 self._check_unheld_release(task, force)
                 return

@@ -11,6 +11,7 @@ import signal
 import subprocess
 import sys
 import time
+import unittest
 from unittest import mock
 
 import loftlock
@@ -92,6 +93,16 @@ class InterruptTest(ClusterTestCase):
             self.interrupt_repeatedly(error, use_lock, lambda: lock.release(force=True))
             grant.check_valid()
         self.assertFalse(self.is_available())
+
+    @unittest.expectedFailure  # See docs/known-issues.md.
+    def test_interrupt_while_a_file_is_closed_reaches_the_program(self):
+        lock = FileLock(self.cluster.directory / "closed", TIMEOUT, client=self.first)
+        lock.acquire()
+        self.addCleanup(lock.release, force=True)
+        interrupt = mock.patch("loftlock._path._read_descriptor_identity")
+        with mock.patch("sys.unraisablehook"), interrupt as read_identity:
+            read_identity.side_effect = KeyboardInterrupt
+            self.assertRaises(KeyboardInterrupt, lock.release)
 
     def test_interrupts_leak_no_uncontended_lock(self):
         lock = Lock(self.name, TIMEOUT, client=self.first)

@@ -129,6 +129,16 @@ class MisuseTest(ClusterTestCase):
         lock.release(force=True)
         self.assertTrue(self.is_available())
 
+    def test_force_frees_lock_of_ended_thread_after_own_grant_is_released(self):
+        lock = Lock(self.name, client=self.first)
+        lock.acquire()
+        lock.grant.release()
+        thread = threading.Thread(target=lock.acquire)
+        thread.start()
+        thread.join()
+        lock.release(force=True)
+        self.assertTrue(self.is_available())
+
     def test_closed_descriptors_lose_lock_and_spare_their_successors(self):
         result = subprocess.run(
             [sys.executable, "-c", CLOSE_DESCRIPTORS_SCRIPT],
