@@ -71,8 +71,29 @@ A process that has other work, such as one with an embedded node, never blocks.
 | No second batch before the writes | Interleaved: 1.08 against 1.12 | No gain |
 | Polling without a yield on busy cores, at nice −15 | Interleaved: 0.78 against 0.54, which da295f6 has too | It takes whole cores from the renders, and still misses the target |
 
+## Result
+
+af5013e4, which also has the shorter first use of shard backups. Eight nodes for 15 s, simultaneously with da295f6, took 1.00, 1.02 and 1.00 times its
+processor time for an operation at 1,250 a second each, and 0.97, 0.93 and 0.97 at 2,600. Four nodes at 600 a second each still took 1.02 to 1.05 times as much.
+
+`benchmarks/peers` with a million uniform names, 4 server and 4 client cores, and `-warmup 400ms -duration 1s`, in thousands of operations a second.
+All processes had nice −15, and *busy* adds a computing process at nice 0 for each core.
+
+| | Loftlock | Sharded Valkey | Target |
+|---|---|---|---|
+| One in flight | 89, 81, 87 | 81, 78, 72 | 1 ×: met |
+| The same with da295f6 | 46, 56, 50 | 66, 85, 71 | |
+| One in flight, busy | 35, 44, 45 | 78, 86, 79 | Missed |
+| 128 in flight | 2,519, 2,366, 2,282 | 1,663, 2,049, 2,153 | 2 ×: missed |
+| 128 in flight, busy | 1,355, 1,235, 1,381 | 1,068, 759, 934 | Missed |
+
+An earlier series of b1a82e86, at a load average above 100, had 29, 56 and 70 against 37, 60 and 80 in the first row.
+
+With `AllowDelegation`, exclusive requests that follow a shared load on the same names are slower than in da295f6: 2,041, 1,103 and 731 in three rounds, against 2,623, 2,216
+and 1,908. 0d8a3a3d has the same decline. Its profile shows recalls and the lookups of delegated files, so the likely cause is that [each resource is now recalled by itself](delegation-of-resources.md).
+
 ## What remains
 
-With one request in flight, a remote master needs four messages and Valkey two. Loftlock is level only because its daemons poll, on 3.9 cores against Valkey's 1.3,
+With one request in flight, a remote master needs four messages and Valkey two. Loftlock is ahead only because its daemons poll, on 3.9 cores against Valkey's 1.3,
 and on busy cores they do not. With 128 in flight the profile is as flat as [before](kernel-time.md): 39% kernel, and then two cache misses with 4 and 3%. Twice Valkey's rate would need 40%
 less of everything.
