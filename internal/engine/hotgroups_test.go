@@ -11,7 +11,7 @@ import (
 func TestStatisticsListBusiestGroupsInOrder(t *testing.T) {
 	const maxHotGroups, passHousekeepingCount = 8, 16
 	const groupCount = maxHotGroups + 4
-	cluster := newSpeedCluster(t, 1, true)
+	cluster := newSpeedCluster(t, 1, true, false)
 	tested := cluster.engines[0]
 	for group := range groupCount {
 		for range 100 + 20*group {

@@ -13,7 +13,7 @@ import (
 // handles and lock IDs that name any cell, a freed one or none.
 func TestPrefetchAcceptsAnyLockID(t *testing.T) {
 	const groupCount = 2048 // enough to be prefetched
-	cluster := newSpeedCluster(t, 2, true)
+	cluster := newSpeedCluster(t, 2, true, false)
 	for index := range groupCount {
 		cluster.lock(uint32(index), fmt.Appendf(nil, "%s.%d00.exr", speedNamePrefix, index))
 		cluster.exchange()

@@ -41,7 +41,7 @@ func (c *speedCluster) CloseSession(_ SessionID, reason error) { panic(reason) }
 
 // newSpeedCluster returns nodeCount engines. With isHashed the last one masters
 // every group, and else the first user does.
-func newSpeedCluster(b testing.TB, nodeCount int, isHashed bool) *speedCluster {
+func newSpeedCluster(b testing.TB, nodeCount int, isHashed, hasBackups bool) *speedCluster {
 	b.Helper()
 	const capBytes = 1_500_000_000
 	c := &speedCluster{view: &view.View{Epoch: 1, GroupDigits: resource.DefaultGroupDigits}, buffer: make([]byte, 32<<10)}
@@ -53,6 +53,9 @@ func newSpeedCluster(b testing.TB, nodeCount int, isHashed bool) *speedCluster {
 		owners, baseline = owners[nodeCount-1:], experiment.Hashed
 	}
 	c.view.Shards = view.AssignShards(make([]view.Shard, view.DefaultShardCount), owners, nil, 1)
+	if hasBackups {
+		c.view.AssignBackups(&view.View{Shards: make([]view.Shard, view.DefaultShardCount)})
+	}
 	for _, member := range c.view.Members {
 		added, err := New(Config{Self: member.ID, AllowsDemotion: true, CapBytes: capBytes, Policy: placement.Options{Variant: experiment.Variant{Baseline: baseline}}}, c.view, c, time.Second)
 		if err != nil {
@@ -152,7 +155,7 @@ func listLockUnlockLoads(heldCount int, batchSizes ...int) (loads []lockUnlockLo
 // prepareCluster returns a cluster that holds the files, and a function that adds one lock and one release.
 func (l lockUnlockLoad) prepareCluster(t testing.TB) (cluster *speedCluster, runPair func()) {
 	t.Helper()
-	cluster = newSpeedCluster(t, l.nodeCount, true)
+	cluster = newSpeedCluster(t, l.nodeCount, true, false)
 	name := []byte(speedNamePrefix + l.names.suffix)
 	suffix := name[len(speedNamePrefix):]
 	for index := range l.heldCount {
@@ -195,6 +198,31 @@ func BenchmarkLockUnlock(b *testing.B) {
 	}
 }
 
+// BenchmarkFirstUse reports the time and the packets, on all engines together, of a lookup that adds a user to a group.
+func BenchmarkFirstUse(b *testing.B) {
+	const nodeCount, filesPerGroup = 24, 100
+	c, name := newSpeedCluster(b, nodeCount, false, true), []byte(speedNamePrefix+frameNames.suffix)
+	groupCount := b.N/(nodeCount-1) + 1
+	lockGroup := func(user, group int) {
+		frameNames.writeIndex(name[len(speedNamePrefix):], group*filesPerGroup)
+		modes := [resource.KindCount]resource.Mode{resource.NoMode, resource.PR, resource.NoMode}
+		c.engines[(user+group)%nodeCount].HandleRequest(1, &wire.Request{Type: wire.RequestLock, ID: uint32(group), Name: name, Modes: modes})
+		c.exchange()
+	}
+	for group := range groupCount {
+		lockGroup(0, group)
+	}
+	c.packetCount = 0
+	b.ResetTimer()
+	for index := range b.N {
+		lockGroup(1+index/groupCount, index%groupCount)
+	}
+	if expected := groupCount + b.N; len(c.handles) != expected {
+		b.Fatalf("%d of %d requests were granted", len(c.handles), expected)
+	}
+	b.ReportMetric(float64(c.packetCount)/float64(b.N), "packets/op")
+}
+
 // BenchmarkRecovery removes a master of 3 million resources that two other nodes
 // hold. It reports the processor time of the busiest survivor, which bounds the
 // recovery on separate machines, and the length of the steps that delay requests.
@@ -207,7 +235,7 @@ func BenchmarkRecovery(b *testing.B) {
 		nodeCount, format := test.nodeCount, test.format
 		b.Run(fmt.Sprintf("%s/nodes=%d", test.shape, nodeCount), func(b *testing.B) {
 			for b.Loop() {
-				c := newSpeedCluster(b, nodeCount, false)
+				c := newSpeedCluster(b, nodeCount, false, false)
 				for _, holder := range []*Engine{c.engines[nodeCount-1], c.engines[0], c.engines[1]} {
 					holder.node.Memory.Shed = holder.node.CapBytes
 					for index := range fileCount {
