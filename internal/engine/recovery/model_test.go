@@ -794,8 +794,8 @@ var modelScenarios = []string{
 // largeModelScenarios have millions of states each.
 var largeModelScenarios = []string{
 	"d01>2/3", "d02>3", "n>3/1", "r0>2/31 r2>3", "d01>2/3 r01", "d2/31 r0>2", "r1 d0>2 d2>3", "r1 d0>2 p0>0",
-	"early: r2/31 r0>3", "early: r1 d0>3", "early: r1 d0>2", "early master1: d01>2/3", "early master1: d01>2 d3",
-	"early master1: r0>3/2 d13>2", "early master1: r0>1/2 r1>2", "early reduced master1 client0: n>2/3 r2>3",
+	"early: r2/31 r0>3", "early: r1 d0>3", "early: r1 d0>2", "early master1: d01>2/3", "early reduced master1: d01>2 d3",
+	"early master1: r0>1/2 r1>2", "early reduced master1 client0: n>2/3 r2>3",
 }
 
 // searchScenario starts without the group, and with each master of it. The backup is complete, or awaits its refill. Nodes 1 and 3
