@@ -14,3 +14,7 @@ not even an existing record to a further delegate. The 49 locks of each remainin
 The master now ends the test with 1.3 MB in use. Files beyond both limits are locked as without the option.
 
 **Tests.** `TestDelegatesOfManyFilesFitOnASmallMaster`, `TestDelegationOfUnpopularFilesTakesLittleMemory`.
+
+**A bug of the first version.** It counted a file's locks inside the loop of a read-ahead, which must not use the lock table. If two leaves had one index, that overwrote the listed leaf with the other,
+and the term opened a delegated resource a second time. A delegate of the first record then granted a lower sequence number, and a recall would have missed it. Two of 12,000 new seeds of `TestSeedsWithDelegation` found that,
+and both pass with a copy of the leaf as the only change. Beyond 1/32, a read-ahead now lists only popular files. See `TestReadAheadAboveSpeculativeLimitOpensEachResourceOnce`.

@@ -119,9 +119,14 @@ func (d *Delegator) recordUse(cell arena.Cell, groupCopy *Copy, owner view.Membe
 		(groupCopy.HasDelegates() || d.selectAffordableKinds(cell, acquisition.File, listDelegableKinds(acquisition)) != 0)
 }
 
+// hasSpeculativeMemory reports whether the terms may take resources that are not popular.
+func (d *Delegator) hasSpeculativeMemory() bool {
+	return store.ToBytes(d.heapCells) < d.CapBytes/capPerSpeculativeBytes
+}
+
 // selectAffordableKinds returns those of kinds for which the terms have memory. kinds has a bit for each kind of file.
 func (d *Delegator) selectAffordableKinds(cell arena.Cell, file resource.File, kinds uint8) uint8 {
-	if store.ToBytes(d.heapCells) < d.CapBytes/capPerSpeculativeBytes {
+	if d.hasSpeculativeMemory() {
 		return kinds
 	}
 	for kind := range resource.Kind(resource.KindCount) {
@@ -230,7 +235,7 @@ func (d *Delegator) delegateResources(cell arena.Cell, current *term, reader *de
 			newKinds |= 1 << kind
 		}
 	}
-	found = d.openResources(cell, current, file, found, newKinds)
+	found = d.openResources(groupCopy, current, file, found, d.selectAffordableKinds(cell, file, newKinds))
 	d.resources = d.resources[:0].Append(file, current.AddReader(reader, found, kinds))
 	class, readBytes := network.Reply, len(d.resources)
 	if d.Network.HasCredit(reader.Member, network.Bulk) {
@@ -252,9 +257,9 @@ func (d *Delegator) delegateResources(cell arena.Cell, current *term, reader *de
 
 // openResources adds readable kinds of a file to a term if it may, and returns the new value of found.
 // It waits for the recall of the file's other kinds, or a request for several would never find all of them returned.
-func (d *Delegator) openResources(cell arena.Cell, current *term, file resource.File, found delegation.File, kinds uint8) delegation.File {
-	kinds = d.selectAffordableKinds(cell, file, kinds&^found.GetKinds())
-	if kinds == 0 || d.isWrittenOften(d.copies.GetCopy(cell)) || current.IsFileRecalled(found) {
+// It must not use the lock table, whose buffer may hold file.Leaf.
+func (d *Delegator) openResources(groupCopy *Copy, current *term, file resource.File, found delegation.File, kinds uint8) delegation.File {
+	if kinds &^= found.GetKinds(); kinds == 0 || d.isWrittenOften(groupCopy) || current.IsFileRecalled(found) {
 		return found
 	}
 	return current.Open(file, found, kinds, d.AdvanceClock(1))

@@ -40,7 +40,7 @@ func (d *Delegator) readPopularFilesAhead(current *term, reader *delegation.Dele
 }
 
 // readLockedFilesAhead adds the files with locks that follow missed to the next peer.Delegation.
-// A delegate whose position is the file before missed reads in order, and gets all of them. Any other gets the popular ones.
+// A delegate whose position is the file before missed reads in order, and gets all of them while memory lasts. Any other gets the popular ones.
 func (d *Delegator) readLockedFilesAhead(cell arena.Cell, current *term, reader *delegation.Delegate, missed resource.File, kinds uint8) {
 	groupCopy, limitBytes := d.copies.GetCopy(cell), d.getReadAheadLimit(reader)
 	// A worker is lost too often to hold files on the evidence of one.
@@ -49,7 +49,7 @@ func (d *Delegator) readLockedFilesAhead(cell arena.Cell, current *term, reader 
 		return
 	}
 	minLockCount, remainingCount := delegation.PopularReaderCount, minNeighborCount
-	if previous, isFound := d.table.FindPreviousFile(cell, missed); isFound && reader.IsAtPosition(previous) {
+	if previous, isFound := d.table.FindPreviousFile(cell, missed); isFound && reader.IsAtPosition(previous) && d.hasSpeculativeMemory() {
 		minLockCount = 0
 		remainingCount += delegation.ReadAheadFactor * reader.CountResources() / bits.OnesCount8(kinds)
 	}
@@ -63,7 +63,7 @@ func (d *Delegator) readLockedFilesAhead(cell arena.Cell, current *term, reader 
 			reader.SetPosition(file)
 		}
 		if readableKinds &= kinds; readableKinds != 0 {
-			found := d.openResources(cell, current, file, current.FindFile(file), readableKinds)
+			found := d.openResources(groupCopy, current, file, current.FindFile(file), readableKinds)
 			d.resources = d.resources.Append(file, current.AddHolder(reader, found, readableKinds))
 		}
 	}

@@ -11,3 +11,12 @@ func TestSeedsWithDelegation(t *testing.T) {
 		t.Errorf("some kind of event never happened: %+v", total)
 	}
 }
+
+// In these seeds a master reads ahead in a fragment while its terms may take only popular resources.
+func TestReadAheadAboveSpeculativeLimitOpensEachResourceOnce(t *testing.T) {
+	for _, seed := range []uint64{12_301_408, 12_304_097} {
+		if _, err := RunWithDelegation(seed, nil); err != nil {
+			t.Error(err)
+		}
+	}
+}
