@@ -50,6 +50,9 @@ A lock that was granted between the queries and the rename resolved its path fro
 other for the duration of the change. A try-lock that this fails would also fail after the rename. Doing so for every rename would fail the try-locks of unlocked files, so two locks that are both
 granted in that time remain a known issue.
 
+A `flock` checked its file's paths only before its request, unless that had to wait. A rename between the check and the grant then gave 12 overlaps with a path lock in 7,031 holds.
+It now checks again after the grant, unless the first result is still cached.
+
 ## Still open
 
 Outside a mount, a holder that locks a missing path, creates the file and renames it has no name for that inode, and sees a missing path before and after.

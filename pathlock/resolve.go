@@ -273,14 +273,15 @@ func (r *Resolution) addVolumeName(suffix string) {
 
 type inode struct {
 	device, number uint64
-	// linkCount is zero for a directory.
-	linkCount  uint64
-	changeTime time.Time
+	// linkCount is zero for a directory, and for a file that was removed during its lstat.
+	linkCount   uint64
+	isDirectory bool
+	changeTime  time.Time
 }
 
 func newInode(stat *unix.Stat_t, device uint64) inode {
 	result := inode{device: cmp.Or(device, stat.Dev), number: stat.Ino, changeTime: time.Unix(stat.Ctim.Unix())}
-	if stat.Mode&unix.S_IFMT != unix.S_IFDIR {
+	if result.isDirectory = stat.Mode&unix.S_IFMT == unix.S_IFDIR; !result.isDirectory {
 		result.linkCount = uint64(stat.Nlink) //nolint:unconvert // Its type depends on the architecture.
 	}
 	return result

@@ -127,7 +127,7 @@ func (p *guardPlan) addPath(r *Resolution, scope Scope, mode loftlock.Mode) erro
 	if !scope.Enforce {
 		return nil
 	}
-	isDirectory := r.exists && r.file.linkCount == 0
+	isDirectory := r.file.isDirectory
 	switch {
 	case r.volume.mount.FSType != mountType:
 		return fmt.Errorf("%w: %q is on a file system of type %s, and only a Loftlock mount sees the calls of other programs",

@@ -57,8 +57,9 @@ func (fs *fileSystem) changeFlock(ctx context.Context, request advisoryRequest, 
 	if request.resource, err = request.job.resolveResource(ctx, request.resource); err != nil {
 		return err
 	}
+	isDowngrade := held != nil && held.Mode().Covers(request.mode)
 	switch {
-	case held != nil && held.Mode().Covers(request.mode):
+	case isDowngrade:
 	case request.restarted != nil: // The next signal may come before the answer to a query.
 		request.needsPathCheck.Store(true)
 	default:
@@ -74,7 +75,8 @@ func (fs *fileSystem) changeFlock(ctx context.Context, request advisoryRequest, 
 		if errors.Is(err, loftlock.ErrReleased) {
 			err = fs.requestFlock(ctx, request, state)
 		}
-		if err == nil && request.needsPathCheck.Load() {
+		// The file may have moved to a locked path since the check, unless its result is still cached.
+		if err == nil && (request.needsPathCheck.Load() || !isDowngrade && !fs.pathChecks.hasNoHolders(request.node)) {
 			err = fs.confirmFlock(request)
 		}
 		if !errors.Is(err, errPathLocked) {
