@@ -53,6 +53,7 @@ var workloads = []workload{
 	{name: "write-1MiB", run: writeFrames(4, 1<<20)},
 	{name: "create", run: visitFiles(1, 1, 0, createFile)},
 	{name: "stat", prepare: visitFiles(1, 1, 0, createFile), run: visitFiles(1, 1, 0, statFile)},
+	{name: "rename", prepare: visitFiles(1, 1, 0, createFile), run: visitFiles(1, 1, 0, renameFile)},
 	{name: "unlink", prepare: visitFiles(1, 1, 0, createFile), run: visitFiles(1, 1, 0, unix.Unlink)},
 	{name: "create-4-nodes-4-directories", run: visitFiles(4, 4, 0, createFile)},
 	{name: "stat-4-nodes-4-directories", prepare: visitFiles(4, 4, 0, createFile), run: visitFiles(4, 4, 1, statFile)},
@@ -218,6 +219,8 @@ func writeBuffer(descriptor int, buffer []byte) error {
 func createFile(path string) error {
 	return withFile(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, func(int) error { return nil })
 }
+
+func renameFile(path string) error { return unix.Rename(path, path+".final") }
 
 // visitFiles divides 1,000 files among the nodes. Each visits those of the node whose index is higher by nodeOffset.
 func visitFiles(nodeCount, directoryCount, nodeOffset int, visit func(path string) error) operation {
