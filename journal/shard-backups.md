@@ -84,7 +84,7 @@ delays 0.44 to 0.78% of the requests by 1.5 s, against 4.2 to 7.0% before the ba
 A count of messages on 12 nodes found nothing to trim. Of 2,265 reads a second, about 350 were a logged change or its acknowledgement. Removals already travel with other traffic, and Raft is idle.
 Nine in ten of those lookups only added a user to a group that existed.
 
-**The best design for removing the round trip** follows from that. It is neither built nor model-checked:
+**The best design for removing the round trip** followed from that. [early-forwards.md](early-forwards.md) has the variant that was built:
 
 1. The owner forwards such a lookup at once if the master is outside its rack, and logs the user lazily. Creations, migrations, claims and masters in the owner's rack wait as today.
 2. The master keeps the users that it has been forwarded until the owner, in a later `Forward`, names a position of the log that the backup has passed.
