@@ -57,4 +57,4 @@ and a closed window 0.7%. With r racks, a further 1/r are held.
 ## Checks
 
 Twelve scripts cover the races, and catch 18 new mutations. In 900 seeds with racks, workers and overlapping faults, an inherited entry lacked a user 72 times, and 318 rounds were repeated.
-SEEDS
+Over 85,000 new seeds of twelve seeded tests found no fault in it. Two failed for [another reason](bug-delegates-overflow-small-master.md).
