@@ -16,6 +16,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [What three deletions cost](deletions.md)
 - [Directory, links and idempotence](directory.md)
 - [A drain waits for memory](drain-capacity.md)
+- [Early forwards](early-forwards.md)
 - [The engine's instructions for an operation](engine-cost.md)
 - [Splitting the engine, and bounding every step](engine-roles.md)
 - [Racks and sites in placement](failure-domains.md)
@@ -47,6 +48,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 ## The daemon
 
 - [One limit for the daemon's buffers](buffer-limit.md)
+- [The cost of a wake-up](cold-requests.md)
 - [One pool of credit, and no relays](credit-pool.md)
 - [Speed outside the engine](daemon-speed.md)
 - [The event loop](event-loop.md)
@@ -57,6 +59,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 
 ## Membership and fencing
 
+- [What a view costs](cost-of-a-view.md)
 - [Why a missing machine does not count as fenced](deleted-machines.md)
 - [Deciding demotions](demotion-membership.md)
 - [One failure detector](failure-detector.md)
@@ -77,6 +80,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 ## Clients, paths and commands
 
 - [Byte ranges in the clients and the mount](byte-ranges-clients.md)
+- [The C library](c-library.md)
 - [Replay in the Go client and the daemon](client-replay.md)
 - [Serving clients in turns](client-scheduling.md)
 - [The Go client's request path](client.md)
@@ -88,7 +92,9 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [Reporting a path that changes under its lock](path-changes.md)
 - [One lock for each file](path-locks.md)
 - [Who reads the Python client's socket](python-client.md)
+- [Shortening the Python client's round trip](python-short-path.md)
 - [The request path at saturation and at studio load](request-path.md)
+- [Shared-memory rings for hot clients](rings.md)
 - [The descendants of `run` under lease fencing](run-under-lease-fencing.md)
 - [Covering a command's descendants](run.md)
 - [Sets of locks](sets.md)
@@ -119,6 +125,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [Baseline](baseline.md)
 - [Attributing delays to their causes](delay-attribution.md)
 - [Measuring the loss of racks and workers](farm-benchmark.md)
+- [The studio and the farm on separate machines](final-runs-at-scale.md)
 - [The cost of each interface](interface-costs.md)
 - [Less time outside the engine](kernel-time.md)
 - [The load generator](load-generator.md)
