@@ -51,17 +51,18 @@ type advisoryRequest struct {
 	job            jobScope
 }
 
-func (fs *fileSystem) decodeAdvisoryRequest(cancel <-chan struct{}, in *fuse.LkIn, isBlocking bool) advisoryRequest {
+func (t *advisoryTable) decodeAdvisoryRequest(cancel <-chan struct{}, in *fuse.LkIn, isBlocking bool) advisoryRequest {
+	fs := t.fs
 	request := advisoryRequest{
 		from: newCaller(cancel, &in.InHeader), pid: int32(in.Lk.Pid), node: fs.getHandle(in.Fh).node,
-		owner: advisoryOwner{id: in.Owner}, bytes: fs.resolveLockRange(in),
+		owner: advisoryOwner{id: in.Owner}, bytes: t.resolveLockRange(in),
 		handleID: in.Fh, isBlocking: isBlocking, user: in.Caller,
 	}
 	family := fcntlFamily
 	if in.LkFlags&fuse.LK_FLOCK != 0 {
 		request.owner, family = advisoryOwner{id: in.Fh, isFlock: true}, flockFamily
 	}
-	request.resource = fs.getResource(family, request.node, loftlock.Write)
+	request.resource = fs.locks.getResource(family, request.node, loftlock.Write)
 	switch in.Lk.Typ {
 	case unix.F_RDLCK:
 		request.mode = loftlock.PR
@@ -71,23 +72,23 @@ func (fs *fileSystem) decodeAdvisoryRequest(cancel <-chan struct{}, in *fuse.LkI
 		request.isBlocking = false
 	}
 	// The owner's lock may be the OFD lock of a closed file that had the same ID.
-	if isHolder, handleID := fs.advisory.findHolder(request.node, request.owner); isHolder && handleID != in.Fh {
-		_ = fs.waitForReleases(fs.lifetime, request.node) // If the mount stops, the request fails too.
+	if isHolder, handleID := t.findHolder(request.node, request.owner); isHolder && handleID != in.Fh {
+		_ = t.waitForReleases(fs.lifetime, request.node) // If the mount stops, the request fails too.
 	}
 	return request
 }
 
 // SetLk implements fuse.RawFileSystem.
 func (fs *fileSystem) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	return toStatus(fs.setAdvisoryLock(fs.decodeAdvisoryRequest(cancel, in, false)))
+	return toStatus(fs.advisory.setAdvisoryLock(fs.advisory.decodeAdvisoryRequest(cancel, in, false)))
 }
 
 // SetLkw implements fuse.RawFileSystem.
 func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	request := fs.decodeAdvisoryRequest(cancel, in, true)
+	request := fs.advisory.decodeAdvisoryRequest(cancel, in, true)
 	request.restarted = fs.advisory.interrupted.takeCall(request)
-	err := fs.setAdvisoryLock(request)
-	fs.finishCall(request, errors.Is(err, unix.EINTR))
+	err := fs.advisory.setAdvisoryLock(request)
+	fs.advisory.finishCall(request, errors.Is(err, unix.EINTR))
 	select {
 	case <-cancel:
 		if errors.Is(err, errRepeatRequest) { // The kernel would not interrupt the repetition.
@@ -105,7 +106,8 @@ func (r advisoryRequest) conflictsWithAll() bool {
 
 // newAdvisoryContext limits a non-blocking request to tryTimeout, which a restart of the daemon extends. An unlock has
 // no limit, since it cannot be undone and other nodes must see it once it has returned.
-func (fs *fileSystem) newAdvisoryContext(request advisoryRequest) (context.Context, context.CancelFunc) {
+func (t *advisoryTable) newAdvisoryContext(request advisoryRequest) (context.Context, context.CancelFunc) {
+	fs := t.fs
 	if request.isBlocking {
 		return request.from.newContext(fs.gate.getWaitContext(fs.lifetime), true)
 	}
@@ -134,26 +136,26 @@ func isTryTimeout(ctx context.Context, err error) bool {
 	return err != nil && errors.Is(context.Cause(ctx), errTryTimeout)
 }
 
-func (fs *fileSystem) setAdvisoryLock(request advisoryRequest) error {
+func (t *advisoryTable) setAdvisoryLock(request advisoryRequest) error {
 	if request.mode == loftlock.NoMode {
-		if isHolder, _ := fs.advisory.findHolder(request.node, request.owner); !isHolder {
+		if isHolder, _ := t.findHolder(request.node, request.owner); !isHolder {
 			return nil
 		}
 		if request.bytes == wholeFile {
-			fs.releaseOwnerLock(request.from, request.node, request.owner)
+			t.releaseOwnerLock(request.from, request.node, request.owner)
 			return nil
 		}
 	}
-	state, err := fs.referenceAdvisoryLock(request)
-	defer fs.dropAdvisoryLock(state)
+	state, err := t.referenceAdvisoryLock(request)
+	defer t.dropAdvisoryLock(state)
 	if err != nil {
 		return unix.ENOLCK
 	}
-	ctx, cancel := fs.newAdvisoryContext(request)
+	ctx, cancel := t.newAdvisoryContext(request)
 	defer cancel()
-	setLock := fs.setRecordLock
+	setLock := t.setRecordLock
 	if request.owner.isFlock {
-		setLock = fs.acquireFlock
+		setLock = t.acquireFlock
 	}
 	err = state.session.waitUntilActive(ctx)
 	if err == nil && request.isBlocking {
@@ -161,41 +163,43 @@ func (fs *fileSystem) setAdvisoryLock(request advisoryRequest) error {
 	} else if err == nil {
 		err = setLock(ctx, request, state)
 	}
-	if isTryTimeout(ctx, err) && fs.isDowngrade(request, state) { // Like an unlock, it cannot fail on a local file system.
-		unlimited, stop := request.from.newContext(fs.lifetime, false)
+	if isTryTimeout(ctx, err) && t.isDowngrade(request, state) { // Like an unlock, it cannot fail on a local file system.
+		unlimited, stop := request.from.newContext(t.fs.lifetime, false)
 		defer stop()
 		err = setLock(unlimited, request, state)
 	}
 	if err == nil && request.mode != loftlock.NoMode {
-		fs.advisory.setHandle(request.node, request.owner, request.handleID)
-		fs.synchronizeSizeUntilDone(ctx, request)
+		t.setHandle(request.node, request.owner, request.handleID)
+		t.synchronizeSizeUntilDone(ctx, request)
 	}
 	return toAdvisoryErrno(ctx, err)
 }
 
 // startWithReference runs operation in the background, with a reference to target.
-func (fs *fileSystem) startWithReference(target *node, operation func()) <-chan struct{} {
+func (t *advisoryTable) startWithReference(target *node, operation func()) <-chan struct{} {
+	fs := t.fs
 	fs.mutex.Lock()
-	fs.addReference(target)
+	fs.nodes.addReference(target)
 	fs.mutex.Unlock()
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		defer fs.dropReference(target)
+		defer fs.nodes.dropReference(target)
 		operation()
 	}()
 	return finished
 }
 
 // synchronizeSizeUntilDone follows a grant. If the source hangs, it continues in the background once ctx has ended.
-func (fs *fileSystem) synchronizeSizeUntilDone(ctx context.Context, request advisoryRequest) {
+func (t *advisoryTable) synchronizeSizeUntilDone(ctx context.Context, request advisoryRequest) {
+	fs := t.fs
 	fs.mutex.Lock()
 	isSubscribed := request.node.sizeBarrier.unsubscribe != nil
 	fs.mutex.Unlock()
 	if !isSubscribed && !request.node.size.history.hasRecord(sizeRecord.isReplaced) {
 		return // synchronizeSizeAfterGrant would do nothing.
 	}
-	finished := fs.startWithReference(request.node, func() { fs.synchronizeSizeAfterGrant(request.from, request.node) })
+	finished := t.startWithReference(request.node, func() { fs.sizes.synchronizeSizeAfterGrant(request.from, request.node) })
 	select {
 	case <-finished:
 	case <-ctx.Done():
@@ -222,11 +226,11 @@ func toAdvisoryErrno(ctx context.Context, err error) error {
 }
 
 // tryTwice returns ErrWouldBlock only if attempt conflicts with the lock of a file that is still open.
-func (fs *fileSystem) tryTwice(ctx context.Context, request advisoryRequest, attempt func() error) error {
+func (t *advisoryTable) tryTwice(ctx context.Context, request advisoryRequest, attempt func() error) error {
 	if err := attempt(); !errors.Is(err, loftlock.ErrWouldBlock) {
 		return err
 	}
-	if err := fs.waitForClosedFiles(ctx, request); err != nil {
+	if err := t.waitForClosedFiles(ctx, request); err != nil {
 		return err
 	}
 	return attempt()
@@ -236,12 +240,12 @@ func (fs *fileSystem) tryTwice(ctx context.Context, request advisoryRequest, att
 type acquireFunction func(ctx context.Context, options ...loftlock.Option) (*loftlock.Lock, error)
 
 // acquireIgnoringWaiters follows Linux, where only holders and not waiters can block a request.
-func (fs *fileSystem) acquireIgnoringWaiters(
+func (t *advisoryTable) acquireIgnoringWaiters(
 	ctx context.Context, request advisoryRequest, acquire acquireFunction,
 ) (lock *loftlock.Lock, err error) {
-	waitInQueue := func(ctx context.Context) (*loftlock.Lock, error) { return fs.waitInQueue(ctx, request, acquire) }
+	waitInQueue := func(ctx context.Context) (*loftlock.Lock, error) { return t.waitInQueue(ctx, request, acquire) }
 	if !request.isBlocking {
-		err = fs.tryTwice(ctx, request, func() (err error) {
+		err = t.tryTwice(ctx, request, func() (err error) {
 			lock, err = acquire(ctx, tryOptions...)
 			return err
 		})
@@ -260,21 +264,21 @@ func (fs *fileSystem) acquireIgnoringWaiters(
 }
 
 // waitInQueue is acquire without options, for a request that may be restarted or exempt from the deadlock search.
-func (fs *fileSystem) waitInQueue(ctx context.Context, request advisoryRequest, acquire acquireFunction) (*loftlock.Lock, error) {
-	announced, endWait := fs.announceWait(request.node)
+func (t *advisoryTable) waitInQueue(ctx context.Context, request advisoryRequest, acquire acquireFunction) (*loftlock.Lock, error) {
+	announced, endWait := t.announceWait(request.node)
 	defer endWait()
 	if err := (caller{}).waitForChannel(ctx, announced); err != nil {
 		return nil, err
 	}
-	request.isOFDHolder = fs.isOFDHolder(request)
+	request.isOFDHolder = t.isOFDHolder(request)
 	if request.restarted == nil {
 		if !request.isOFDHolder {
 			return acquire(ctx)
 		}
 		request.restarted = &interruptedCall{}
-		defer fs.finishCall(request, false)
+		defer t.finishCall(request, false)
 	}
-	return fs.waitWithReservation(ctx, request, acquire)
+	return t.waitWithReservation(ctx, request, acquire)
 }
 
 // waitForHolders waits in the queue, and passes it if no holder conflicts. That can become true during the wait, when
@@ -306,14 +310,14 @@ func waitForHolders(
 }
 
 // passCloseBarrier is waitForClosedFiles for another client whose try-lock has failed, and takes at most tryTimeout.
-func (fs *fileSystem) passCloseBarrier(from caller, target *node) error {
+func (t *advisoryTable) passCloseBarrier(from caller, target *node) error {
 	request := advisoryRequest{
 		from: from, node: target, owner: advisoryOwner{isFlock: true}, mode: loftlock.EX,
-		resource: fs.getResource(flockFamily, target, loftlock.Write),
+		resource: t.fs.locks.getResource(flockFamily, target, loftlock.Write),
 	}
-	ctx, cancel := fs.newAdvisoryContext(request)
+	ctx, cancel := t.newAdvisoryContext(request)
 	defer cancel()
-	if err := fs.waitForClosedFiles(ctx, request); !isTryTimeout(ctx, err) {
+	if err := t.waitForClosedFiles(ctx, request); !isTryTimeout(ctx, err) {
 		return err
 	}
 	return nil

@@ -10,10 +10,10 @@ import (
 )
 
 // acquireFlock serializes the requests of one open file. A non-blocking one preempts one that waits.
-func (fs *fileSystem) acquireFlock(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
-	preemptions, setFlock := state.preemptions, fs.changeFlock
+func (t *advisoryTable) acquireFlock(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
+	preemptions, setFlock := state.preemptions, t.changeFlock
 	if request.isBlocking {
-		preemptions, setFlock = nil, fs.changeFlockUntilPreempted
+		preemptions, setFlock = nil, t.changeFlockUntilPreempted
 	}
 	for {
 		select {
@@ -29,7 +29,7 @@ func (fs *fileSystem) acquireFlock(ctx context.Context, request advisoryRequest,
 	}
 }
 
-func (fs *fileSystem) changeFlockUntilPreempted(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
+func (t *advisoryTable) changeFlockUntilPreempted(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
@@ -39,7 +39,7 @@ func (fs *fileSystem) changeFlockUntilPreempted(ctx context.Context, request adv
 		case <-ctx.Done():
 		}
 	}()
-	err := fs.changeFlock(ctx, request, state)
+	err := t.changeFlock(ctx, request, state)
 	if err != nil && errors.Is(context.Cause(ctx), errPreempted) {
 		return errPreempted
 	}
@@ -47,10 +47,11 @@ func (fs *fileSystem) changeFlockUntilPreempted(ctx context.Context, request adv
 }
 
 // changeFlock needs the semaphore of state.
-func (fs *fileSystem) changeFlock(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
-	fs.advisory.mutex.Lock()
+func (t *advisoryTable) changeFlock(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
+	fs := t.fs
+	t.mutex.Lock()
 	held := state.lock
-	fs.advisory.mutex.Unlock()
+	t.mutex.Unlock()
 	request.needsPathCheck, request.job = new(atomic.Bool), newJobScope(fs, request)
 	request.job.releaseProxy(request.node)
 	var err error
@@ -63,46 +64,46 @@ func (fs *fileSystem) changeFlock(ctx context.Context, request advisoryRequest, 
 	case request.restarted != nil: // The next signal may come before the answer to a query.
 		request.needsPathCheck.Store(true)
 	default:
-		if err := fs.waitForNameHolders(ctx, request); err != nil {
+		if err := fs.pathHolders.waitForNameHolders(ctx, request); err != nil {
 			return err
 		}
 	}
 	for ; ; held = nil {
 		err := loftlock.ErrReleased
 		if held != nil {
-			err = fs.convertFlock(ctx, request, state, held)
+			err = t.convertFlock(ctx, request, state, held)
 		}
 		if errors.Is(err, loftlock.ErrReleased) {
-			err = fs.requestFlock(ctx, request, state)
+			err = t.requestFlock(ctx, request, state)
 		}
 		// The file may have moved to a locked path since the check, unless its result is still cached.
-		if err == nil && (request.needsPathCheck.Load() || !isDowngrade && !fs.pathChecks.hasNoHolders(request.node)) {
-			err = fs.confirmFlock(request)
+		if err == nil && (request.needsPathCheck.Load() || !isDowngrade && !fs.pathHolders.checks.hasNoHolders(request.node)) {
+			err = t.confirmFlock(request)
 		}
 		if !errors.Is(err, errPathLocked) {
 			return err
 		}
-		if err := fs.waitForNameHolders(ctx, request); err != nil {
+		if err := fs.pathHolders.waitForNameHolders(ctx, request); err != nil {
 			return err
 		}
 	}
 }
 
-func (fs *fileSystem) requestFlock(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
-	fs.advisory.mutex.Lock()
+func (t *advisoryTable) requestFlock(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
+	t.mutex.Lock()
 	state.requestedMode = request.mode
-	fs.advisory.mutex.Unlock()
+	t.mutex.Unlock()
 	onQueued := loftlock.OnQueued(func(loftlock.QueuePosition) { request.needsPathCheck.Store(true) })
 	acquire := func(ctx context.Context, options ...loftlock.Option) (*loftlock.Lock, error) {
 		options = append([]loftlock.Option{notifyDaemonOfBlocking, loftlock.InlineNotifications(), onQueued}, options...)
 		lock, err := state.session.client.Lock(ctx, request.resource, request.mode, options...)
 		return lock, request.recordAttempt(err)
 	}
-	lock, err := fs.acquireIgnoringWaiters(ctx, request, acquire)
+	lock, err := t.acquireIgnoringWaiters(ctx, request, acquire)
 	if err != nil {
 		return err
 	}
-	return fs.recordFlock(state, lock, request.resource.Lockspace)
+	return t.recordFlock(state, lock, request.resource.Lockspace)
 }
 
 // recordAttempt returns err. After a failure, the file can move to a locked path before the next attempt.
@@ -116,34 +117,34 @@ func (r advisoryRequest) recordAttempt(err error) error {
 var errPathLocked = errors.New("a path lock conflicts with the flock")
 
 // confirmFlock follows the grant of request. After an error it has released the lock.
-func (fs *fileSystem) confirmFlock(request advisoryRequest) error {
-	uninterrupted, stop := request.from.newContext(fs.lifetime, false)
+func (t *advisoryTable) confirmFlock(request advisoryRequest) error {
+	uninterrupted, stop := request.from.newContext(t.fs.lifetime, false)
 	defer stop()
 	if !request.isBlocking {
-		uninterrupted, stop = fs.newAdvisoryContext(request)
+		uninterrupted, stop = t.newAdvisoryContext(request)
 		defer stop()
 	}
-	name, err := fs.findConflictingName(uninterrupted, request)
+	name, err := t.fs.pathHolders.findConflictingName(uninterrupted, request)
 	if err == nil && name.Name == "" {
 		return nil
 	}
-	fs.releaseOwnerLock(request.from, request.node, request.owner)
+	t.releaseOwnerLock(request.from, request.node, request.owner)
 	return cmp.Or(err, errPathLocked)
 }
 
 // convertFlock converts held, or returns ErrReleased.
-func (fs *fileSystem) convertFlock(
+func (t *advisoryTable) convertFlock(
 	ctx context.Context, request advisoryRequest, state *advisoryLock, held *loftlock.Lock,
 ) error {
 	if held.Mode().Covers(request.mode) {
 		return convertDown(ctx, held, request.mode)
 	}
-	err := fs.tryTwice(ctx, request, func() error { return request.recordAttempt(held.Convert(ctx, request.mode, tryOptions...)) })
+	err := t.tryTwice(ctx, request, func() error { return request.recordAttempt(held.Convert(ctx, request.mode, tryOptions...)) })
 	if !errors.Is(err, loftlock.ErrWouldBlock) {
 		return err
 	}
 	// flock(2) gives up the old lock before it waits or fails, and so never deadlocks.
-	fs.releaseOwnerLock(request.from, request.node, state.owner)
+	t.releaseOwnerLock(request.from, request.node, state.owner)
 	return loftlock.ErrReleased
 }
 

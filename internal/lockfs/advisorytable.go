@@ -68,8 +68,9 @@ type advisoryFile struct {
 	cancelWaitAnnouncement context.CancelFunc
 }
 
-// advisoryTable holds the files that have advisory locks or requests.
+// advisoryTable takes and releases the advisory locks, and holds the files that have such locks or requests.
 type advisoryTable struct {
+	fs *fileSystem
 	// mutex also orders the messages that tell the daemon who holds which lock.
 	mutex     sync.Mutex
 	files     map[*node]*advisoryFile
@@ -109,7 +110,8 @@ func (f *advisoryFile) addLock(state *advisoryLock) (index int) {
 
 // referenceAdvisoryLock returns the state of the request's owner, which the caller passes to dropAdvisoryLock
 // even after an error.
-func (fs *fileSystem) referenceAdvisoryLock(request advisoryRequest) (*advisoryLock, error) {
+func (t *advisoryTable) referenceAdvisoryLock(request advisoryRequest) (*advisoryLock, error) {
+	fs := t.fs
 	table := &fs.advisory
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
@@ -149,10 +151,10 @@ func (t *advisoryTable) setHandle(target *node, owner advisoryOwner, handleID ui
 }
 
 // referenceHolders returns the selected states that have a lock on target. The caller passes each to dropAdvisoryLock.
-func (fs *fileSystem) referenceHolders(target *node, isSelected func(*advisoryLock) bool) (holders []*advisoryLock) {
-	fs.advisory.mutex.Lock()
-	defer fs.advisory.mutex.Unlock()
-	if file := fs.advisory.files[target]; file != nil {
+func (t *advisoryTable) referenceHolders(target *node, isSelected func(*advisoryLock) bool) (holders []*advisoryLock) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if file := t.files[target]; file != nil {
 		for _, state := range file.locks {
 			if state.heldCount > 0 && isSelected(state) {
 				state.useCount++
@@ -163,15 +165,15 @@ func (fs *fileSystem) referenceHolders(target *node, isSelected func(*advisoryLo
 	return holders
 }
 
-func (fs *fileSystem) dropAdvisoryLock(state *advisoryLock) {
-	table := &fs.advisory
+func (t *advisoryTable) dropAdvisoryLock(state *advisoryLock) {
+	table := &t.fs.advisory
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	state.useCount--
 	if state.useCount > 0 || state.heldCount > 0 {
 		return
 	}
-	fs.daemon.dropSession(state.session)
+	t.fs.daemon.dropSession(state.session)
 	file := table.files[state.node]
 	file.locks = slices.DeleteFunc(file.locks, state.owner.owns)
 	if len(file.locks) > 0 {
@@ -184,36 +186,36 @@ func (fs *fileSystem) dropAdvisoryLock(state *advisoryLock) {
 	}
 }
 
-func (fs *fileSystem) recordFlock(state *advisoryLock, lock *loftlock.Lock, lockspace string) error {
-	fs.advisory.mutex.Lock()
-	defer fs.advisory.mutex.Unlock()
+func (t *advisoryTable) recordFlock(state *advisoryLock, lock *loftlock.Lock, lockspace string) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	state.lock, state.lockspace, state.heldCount = lock, lockspace, 1
-	fs.advisory.heldCount++
-	return fs.sendRetain(state, lock)
+	t.heldCount++
+	return t.sendRetain(state, lock)
 }
 
 // takeFlock returns the flock lock of state, which the caller releases, or nil.
-func (fs *fileSystem) takeFlock(state *advisoryLock) *loftlock.Lock {
-	fs.advisory.mutex.Lock()
-	defer fs.advisory.mutex.Unlock()
+func (t *advisoryTable) takeFlock(state *advisoryLock) *loftlock.Lock {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	lock := state.lock
 	if lock != nil {
-		fs.sendForget(state, lock)
+		t.sendForget(state, lock)
 		state.lock, state.heldCount, state.requestedMode = nil, 0, loftlock.NoMode
-		fs.advisory.heldCount--
+		t.heldCount--
 	}
 	return lock
 }
 
 // sendForget undoes sendRetain. The caller holds the mutex.
-func (fs *fileSystem) sendForget(state *advisoryLock, lock *loftlock.Lock) {
+func (t *advisoryTable) sendForget(state *advisoryLock, lock *loftlock.Lock) {
 	forgotten := mountlink.LockID{Session: state.session.ID, Handle: lock.Handle()}
 	delete(state.session.holders, lock)
 	_ = state.session.link.Send(mountlink.Message{Forget: &forgotten}) // It fails if that daemon has exited.
 }
 
 // sendRetain makes the daemon keep lock if this process ends. The caller holds the mutex.
-func (fs *fileSystem) sendRetain(state *advisoryLock, lock *loftlock.Lock) error {
+func (t *advisoryTable) sendRetain(state *advisoryLock, lock *loftlock.Lock) error {
 	state.session.holders[lock] = mountlink.Holder{
 		Owner: fusedev.LockOwner{NodeID: state.node.id, FileHandle: state.handleID, ID: state.owner.id,
 			IsFlock: state.owner.isFlock},
@@ -245,29 +247,29 @@ func (t *advisoryTable) restoreHolders(connected *session, link *linkConnection)
 	_ = link.Send(mountlink.Message{RestoredSession: &connected.ID}) // A failure has the same effect.
 }
 
-func (fs *fileSystem) releaseOwnerLock(from caller, target *node, owner advisoryOwner) {
-	fs.releaseAdvisoryLocks(from, target, owner.owns)
+func (t *advisoryTable) releaseOwnerLock(from caller, target *node, owner advisoryOwner) {
+	t.releaseAdvisoryLocks(from, target, owner.owns)
 }
 
 // releaseProcessLocks ends the POSIX locks of the process lockOwner, which has closed a descriptor of target. A lock
 // that is granted later is for another descriptor, and must outlive the RELEASE of this one.
-func (fs *fileSystem) releaseProcessLocks(from caller, target *node, lockOwner uint64) {
+func (t *advisoryTable) releaseProcessLocks(from caller, target *node, lockOwner uint64) {
 	owner := advisoryOwner{id: lockOwner}
-	fs.advisory.setHandle(target, owner, 0)
-	fs.releaseOwnerLock(from, target, owner)
+	t.setHandle(target, owner, 0)
+	t.releaseOwnerLock(from, target, owner)
 }
 
 // releaseAdvisoryLocks releases the selected locks on target, and returns once other nodes would see that.
-func (fs *fileSystem) releaseAdvisoryLocks(from caller, target *node, isSelected func(*advisoryLock) bool) {
-	for _, state := range fs.referenceHolders(target, isSelected) {
-		ctx, cancel := from.newContext(fs.lifetime, false)
+func (t *advisoryTable) releaseAdvisoryLocks(from caller, target *node, isSelected func(*advisoryLock) bool) {
+	for _, state := range t.referenceHolders(target, isSelected) {
+		ctx, cancel := from.newContext(t.fs.lifetime, false)
 		// After any error the locks are released or lost.
 		if state.owner.isFlock {
-			_ = fs.takeFlock(state).Unlock(ctx)
+			_ = t.takeFlock(state).Unlock(ctx)
 		} else {
-			_ = fs.unlockRange(ctx, state, wholeFile)
+			_ = t.unlockRange(ctx, state, wholeFile)
 		}
 		cancel()
-		fs.dropAdvisoryLock(state)
+		t.dropAdvisoryLock(state)
 	}
 }

@@ -14,7 +14,7 @@ const writeBits = unix.S_IWUSR | unix.S_IWGRP | unix.S_IWOTH
 func (fs *fileSystem) reportAlias(child *node, out *fuse.EntryOut) error {
 	err := readAttributes(child, &out.Attr)
 	if err == nil {
-		out.NodeId = fs.addAlias(child)
+		out.NodeId = fs.nodes.addAlias(child)
 	}
 	return err
 }
@@ -23,7 +23,7 @@ func (fs *fileSystem) reportAlias(child *node, out *fuse.EntryOut) error {
 // the link's own name. The kernel reads that without a directory lock, and then repeats the lookup.
 func (fs *fileSystem) reportRetryLink(from fuse.Caller, directory *node, out *fuse.EntryOut) {
 	out.Attr = fuse.Attr{Ino: directory.inode, Mode: unix.S_IFLNK | 0o777, Nlink: 1, Size: unix.NAME_MAX, Owner: from.Owner}
-	out.NodeId = fs.addAlias(directory)
+	out.NodeId = fs.nodes.addAlias(directory)
 }
 
 // readRetryLink returns the content of the link from reportRetryLink, once directory is moved.

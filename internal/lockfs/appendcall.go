@@ -128,7 +128,8 @@ func (h *sizeHistory) mayBeAtSize(from caller, offset uint64) bool {
 
 // probeInodeLock returns the present holder of the kernel's lock of target, which a write takes before it reads the size. It
 // needs the size's mutex.
-func (fs *fileSystem) probeInodeLock(target *node) lockHolder {
+func (t *writeCallTracker) probeInodeLock(target *node) lockHolder {
+	fs := t.fs
 	fs.mutex.Lock()
 	isNeeded := target.writableCount > 0 && fs.owner.Uid != 0 // Root reads the flags of the call instead.
 	fs.mutex.Unlock()
@@ -136,10 +137,10 @@ func (fs *fileSystem) probeInodeLock(target *node) lockHolder {
 	if !isNeeded || probe.isBlocked() {
 		return lockHolder{barrier: probe}
 	}
-	if !fs.barrierProbe.isConfirmed.Load() {
+	if !fs.notifier.barrierProbe.isConfirmed.Load() {
 		return lockHolder{isAssumed: true}
 	}
-	probe = fs.startFileBarrier(target.id)
+	probe = fs.notifier.startFileBarrier(target.id)
 	for !probe.pollEnd() && !probe.isBlocked() && fs.lifetime.Err() == nil {
 		continue
 	}
@@ -149,19 +150,19 @@ func (fs *fileSystem) probeInodeLock(target *node) lockHolder {
 
 // forgetReplacedSizes follows an open or the grant of an advisory lock, after which a program may knowingly overwrite
 // what another node has appended.
-func (fs *fileSystem) forgetReplacedSizes(target *node) {
+func (t *writeCallTracker) forgetReplacedSizes(target *node) {
 	history := &target.size.history
-	if history.hasRecord(sizeRecord.isReplaced) && !fs.hasChangeRequest(target) && target.failedWrite.Load() == nil {
+	if history.hasRecord(sizeRecord.isReplaced) && !t.fs.pages.hasChangeRequest(target) && target.failedWrite.Load() == nil {
 		history.deleteRecords(func(record sizeRecord) bool { return record.isReplaced() && !record.lockHolder.mayBeRunning() })
 	}
 }
 
 // resetAppendOffset follows an open. If that has the only handle of target, no write has started.
-func (fs *fileSystem) resetAppendOffset(target *node) {
+func (t *writeCallTracker) resetAppendOffset(target *node) {
 	target.size.mutex.Lock()
 	defer target.size.mutex.Unlock()
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
+	t.fs.mutex.Lock()
+	defer t.fs.mutex.Unlock()
 	if target.handleCount == 1 {
 		target.size.minAppendOffset = target.size.minimum
 		target.size.history.endAssumedHolders()
@@ -175,9 +176,9 @@ func (k *kernelSize) mayAppendAt(offset uint64) bool {
 }
 
 // isAppendCall reports whether the call that has sent in appends. Unless isKnown, it reports O_APPEND.
-func (fs *fileSystem) isAppendCall(target *node, in *fuse.WriteIn) (isAppend, isKnown bool) {
+func (t *writeCallTracker) isAppendCall(target *node, in *fuse.WriteIn) (isAppend, isKnown bool) {
 	hasOpenFlag, hasAppend, hasPositionalWrite := in.Flags&unix.O_APPEND != 0, false, false
-	for _, write := range fs.listTransfers(in.Pid, target, true) {
+	for _, write := range t.listTransfers(in.Pid, target, true) {
 		if isAppendTransfer(write, in) {
 			hasAppend = true
 		} else if !write.IsBatch || includesOffset(write, in) {
@@ -192,10 +193,10 @@ func (fs *fileSystem) isAppendCall(target *node, in *fuse.WriteIn) (isAppend, is
 
 // checkUnknownWrite fails a write of an unknown call to opened, which now has size, if the call's flags may differ from
 // those of the open file.
-func (fs *fileSystem) checkUnknownWrite(opened *handle, in *fuse.WriteIn, request *writeRequest, size uint64) error {
+func (t *writeCallTracker) checkUnknownWrite(opened *handle, in *fuse.WriteIn, request *writeRequest, size uint64) error {
 	var writes []callerinfo.Transfer
 	if isRingCaller(in.Pid) {
-		writes = fs.listRingTransfers(in.Pid, listWritableMappings(in.Pid), opened.node, true, int64(in.Offset))
+		writes = t.listRingTransfers(in.Pid, listWritableMappings(in.Pid), opened.node, true, int64(in.Offset))
 	}
 	hasAppend := slices.ContainsFunc(writes, func(write callerinfo.Transfer) bool { return isAppendTransfer(write, in) })
 	hasPositionalWrite := slices.ContainsFunc(writes, func(write callerinfo.Transfer) bool { return !isAppendTransfer(write, in) && includesOffset(write, in) })
@@ -207,7 +208,7 @@ func (fs *fileSystem) checkUnknownWrite(opened *handle, in *fuse.WriteIn, reques
 	case hasAppend && (request.mayBeAtSize || !hasPositionalWrite):
 		return errPossibleAppend
 	case request.mayBeAtSize:
-		return fs.checkPossibleAppend(opened, in, size)
+		return t.checkPossibleAppend(opened, in, size)
 	}
 	return nil
 }
@@ -223,11 +224,11 @@ func includesOffset(t callerinfo.Transfer, in *fuse.WriteIn) bool {
 
 // checkPossibleAppend is for a write of an unknown call at an earlier size of opened, which now has size. It permits
 // only the filling of zeros, as when several nodes write their own parts of a file.
-func (fs *fileSystem) checkPossibleAppend(opened *handle, in *fuse.WriteIn, size uint64) error {
+func (t *writeCallTracker) checkPossibleAppend(opened *handle, in *fuse.WriteIn, size uint64) error {
 	if in.Offset+uint64(in.Size) >= size {
 		return errPossibleAppend
 	}
-	descriptor, err := fs.reopenFile(opened.node, unix.O_RDONLY) // opened may be write-only.
+	descriptor, err := t.fs.reopenFile(opened.node, unix.O_RDONLY) // opened may be write-only.
 	if err != nil {
 		return errPossibleAppend
 	}

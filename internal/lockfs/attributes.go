@@ -31,7 +31,7 @@ func claimAttributes(target *node) []claim {
 // claimAttributes, as isLocked says.
 func (fs *fileSystem) reportAttributes(target *node, isLocked bool, out *fuse.Attr) (timeout time.Duration, err error) {
 	if isLocked {
-		fs.waitForRefreshes(target)
+		fs.sizes.waitForRefreshes(target)
 	}
 	target.size.mutex.Lock()
 	defer target.size.mutex.Unlock()
@@ -44,7 +44,7 @@ func (fs *fileSystem) reportAttributes(target *node, isLocked bool, out *fuse.At
 	fs.mutex.Lock()
 	target.cache.hasAttributes = [...]bool{metaSlot: true, writeSlot: target.isRegular()}
 	fs.mutex.Unlock()
-	return fs.getAttributeTimeout(target, out), nil
+	return fs.notifier.getAttributeTimeout(target, out), nil
 }
 
 // readReportedAttributes fills out for a reply, and needs the size's mutex.
@@ -57,14 +57,14 @@ func (fs *fileSystem) readReportedAttributes(target *node, isLocked bool, out *f
 	isOpen := target.isRegular() && target.handleCount > 0 && bounds.isReported
 	fs.mutex.Unlock()
 	// readAttributes reports a failure of the source.
-	isSynchronized := isOpen && isLocked && fs.synchronizeSizeLocked(caller{}, target) == nil
+	isSynchronized := isOpen && isLocked && fs.sizes.synchronizeSizeLocked(caller{}, target) == nil
 	if err := readAttributes(target, out); err != nil {
 		return err
 	}
 	if isSynchronized { // A local write may have extended the source since.
 		out.Size = min(out.Size, bounds.maximum)
 	}
-	if isOpen && !isLocked && (bounds.isExactly(bounds.minimum) || fs.hasPageRequest(target)) {
+	if isOpen && !isLocked && (bounds.isExactly(bounds.minimum) || fs.pages.hasPageRequest(target)) {
 		out.Size = bounds.getExpectedSize()
 	}
 	if reported := (permissions{out.Mode, out.Owner}); reported != bounds.permissions {
@@ -103,9 +103,9 @@ func readAttributes(target *node, out *fuse.Attr) error {
 func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	from := newCaller(cancel, &in.InHeader)
 	fs.calls.prepareRestart(from)
-	return fs.withNode(in.NodeId, func(target *node) error {
+	return fs.nodes.withNode(in.NodeId, func(target *node) error {
 		defer fs.waitForUnlink(from, target)
-		if isAnswered, err := fs.answerOwnRequest(from, target, &out.Attr); isAnswered {
+		if isAnswered, err := fs.sizes.answerOwnRequest(from, target, &out.Attr); isAnswered {
 			return err
 		}
 		target.size.observeRequest(from)
@@ -120,12 +120,12 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 			return err
 		}
 		if precedesRead := in.Flags()&fuse.FUSE_GETATTR_FH != 0; precedesRead && !fs.canMapDirectFiles.Load() {
-			defer fs.waitForCachedWrite(target)
+			defer fs.writeCalls.waitForCachedWrite(target)
 		}
 		err := fs.fillAttributeReply(from, target, in, out)
 		// The kernel discards every reply during a local truncation, which may be waiting for the pins.
 		for deadline := time.Now().Add(blockedReadTimeout); errors.Is(err, errOldPermissions); {
-			if fs.hasChangeRequest(target) && target.isRegular() {
+			if fs.pages.hasChangeRequest(target) && target.isRegular() {
 				deadline = time.Now().Add(blockedReadTimeout)
 			}
 			if time.Now().After(deadline) || from.isKilled() {
@@ -157,9 +157,9 @@ func (fs *fileSystem) fillAttributeReply(from caller, target *node, in *fuse.Get
 
 func (fs *fileSystem) readAttributeReply(from caller, target *node, in *fuse.GetAttrIn, out *fuse.AttrOut) error {
 	claims := claimAttributes(target)
-	claims[0] = fs.claimMetaForRead(target)
+	claims[0] = fs.locks.claimMetaForRead(target)
 	isShared := claims[0].isShared()
-	return fs.withSizeLocks(from, target, func() error {
+	return fs.sizes.withSizeLocks(from, target, func() error {
 		timeout, err := fs.reportAttributes(target, true, &out.Attr)
 		if isShared {
 			timeout = 0
@@ -169,7 +169,7 @@ func (fs *fileSystem) readAttributeReply(from caller, target *node, in *fuse.Get
 			out.Mode, timeout = out.Mode|writeBits, 0
 		}
 		out.SetTimeout(target.limitAttributeTimeout(in.NodeId, timeout))
-		if err == nil && in.NodeId == target.id && isSizeDeferred(fs.synchronizePermissions(from, target)) {
+		if err == nil && in.NodeId == target.id && isSizeDeferred(fs.sizes.synchronizePermissions(from, target)) {
 			return errOldPermissions
 		}
 		return err
@@ -178,7 +178,7 @@ func (fs *fileSystem) readAttributeReply(from caller, target *node, in *fuse.Get
 
 // SetAttr implements fuse.RawFileSystem. The kernel implements O_TRUNC with it.
 func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	return fs.withNode(in.NodeId, func(target *node) error {
+	return fs.nodes.withNode(in.NodeId, func(target *node) error {
 		from := newCaller(cancel, &in.InHeader)
 		call := newThreadCall(from, fusedev.Opcode(in.Opcode), target)
 		target.size.beginChange()
@@ -209,8 +209,8 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 // new owner ends the cached entries of other nodes, and is published like a size to those that have the file open.
 func (fs *fileSystem) setMetadata(from caller, target *node, call threadCall, in *fuse.SetAttrIn, out *fuse.Attr) error {
 	if in.Valid&fuse.FATTR_MTIME != 0 { // The writeback of an earlier store would replace the time.
-		fs.writeDirtyPages(target, allPages)
-		if err := fs.writeRemotePages(from, target); err != nil {
+		fs.pages.writeDirtyPages(target, allPages)
+		if err := fs.pages.writeRemotePages(from, target); err != nil {
 			return err
 		}
 	}
@@ -221,7 +221,7 @@ func (fs *fileSystem) setMetadata(from caller, target *node, call threadCall, in
 			claims = append(claims, dataClaim)
 		}
 	}
-	pins, err := fs.pinLocks(from, claims...)
+	pins, err := fs.locks.pinLocks(from, claims...)
 	if err != nil {
 		return err
 	}
@@ -241,7 +241,7 @@ func (fs *fileSystem) setMetadata(from caller, target *node, call threadCall, in
 		err = fs.changeAttributes(target, in)
 	}
 	if index := slices.Index(claims, dataClaim); err == nil && index >= 0 {
-		err = fs.publishSize(target, pins[index])
+		err = fs.sizes.publishSize(target, pins[index])
 	}
 	if err != nil {
 		return err
@@ -254,7 +254,7 @@ func (fs *fileSystem) setMetadata(from caller, target *node, call threadCall, in
 // The kernel stops writeback during a truncation, and the revocation of the
 // write lock waits for writeback. So a truncation takes only that lock.
 func (fs *fileSystem) truncateFile(from caller, target *node, call threadCall, size uint64, truncate func() error) error {
-	pin, err := fs.pinForGrowth(target, size, func() (lockcache.Pin, error) { return fs.pinForWriteback(from, target) },
+	pin, err := fs.sizes.pinForGrowth(target, size, func() (lockcache.Pin, error) { return fs.pinForWriteback(from, target) },
 		lockcache.Pin.Unpin)
 	if err != nil {
 		return err
@@ -271,7 +271,7 @@ func (fs *fileSystem) truncateFile(from caller, target *node, call threadCall, s
 	if err != nil {
 		return err
 	}
-	return fs.publishSize(target, pin)
+	return fs.sizes.publishSize(target, pin)
 }
 
 // truncateOnOpen implements O_TRUNC for a creation that has found an existing file.
@@ -345,18 +345,18 @@ func encodeTime(isSet, isNow bool, seconds uint64, nanoseconds uint32) unix.Time
 func (fs *fileSystem) withMetaLock(
 	cancel <-chan struct{}, header *fuse.InHeader, mode loftlock.Mode, operation func(*node) error,
 ) fuse.Status {
-	return fs.withNode(header.NodeId, func(target *node) error {
+	return fs.nodes.withNode(header.NodeId, func(target *node) error {
 		required := claimMeta(target, mode)
 		if mode == loftlock.PR {
-			required = fs.claimMetaForRead(target)
+			required = fs.locks.claimMetaForRead(target)
 		}
-		return fs.withLocks(newCaller(cancel, header), func() error { return operation(target) }, required)
+		return fs.locks.withLocks(newCaller(cancel, header), func() error { return operation(target) }, required)
 	})
 }
 
 // Readlink implements fuse.RawFileSystem. A link's content is immutable and needs no lock.
 func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) (content []byte, status fuse.Status) {
-	status = fs.withNode(header.NodeId, func(target *node) error {
+	status = fs.nodes.withNode(header.NodeId, func(target *node) error {
 		if target.isDirectory() {
 			content = fs.readRetryLink(header.Pid, target)
 			return nil

@@ -11,15 +11,15 @@ import (
 // This file finds the buffers of a read or write call in the caller's memory.
 
 // listTransfers returns the reads or the writes of target in the thread's call, or nothing if that is unknown.
-func (fs *fileSystem) listTransfers(threadID uint32, target *node, isWrite bool) []callerinfo.Transfer {
+func (t *writeCallTracker) listTransfers(threadID uint32, target *node, isWrite bool) []callerinfo.Transfer {
 	number, arguments, isKnown := callerinfo.ReadCallArguments(threadID)
 	return slices.DeleteFunc(callerinfo.DecodeTransfers(threadID, number, arguments, isKnown), func(next callerinfo.Transfer) bool {
-		return next.IsWrite != isWrite || next.IsBatch && !fs.isTargetDescriptor(threadID, next.Descriptor, target)
+		return next.IsWrite != isWrite || next.IsBatch && !t.isTargetDescriptor(threadID, next.Descriptor, target)
 	})
 }
 
-func (fs *fileSystem) isTargetDescriptor(threadID uint32, descriptor int32, target *node) bool {
-	inode, isOnMount := fs.readMountInode(fmt.Sprintf("/proc/%d/fd/%d", threadID, descriptor))
+func (t *writeCallTracker) isTargetDescriptor(threadID uint32, descriptor int32, target *node) bool {
+	inode, isOnMount := t.fs.notifier.readMountInode(fmt.Sprintf("/proc/%d/fd/%d", threadID, descriptor))
 	return isOnMount && inode == target.inode
 }
 

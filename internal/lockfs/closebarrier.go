@@ -20,31 +20,31 @@ import (
 // failed takes the close lock in EX, and tries again. Each holder gives way once it has handled its queued RELEASEs.
 
 // announceClose returns once the node is queued for the close lock of target, if handleID has an advisory lock.
-func (fs *fileSystem) announceClose(from caller, target *node, handleID uint64) {
-	announced := fs.startCloseAnnouncement(target, func(file *advisoryFile) bool { return file.hasHandle(handleID) })
-	_ = from.waitForChannel(fs.lifetime, announced) // The close succeeds in any case.
+func (t *advisoryTable) announceClose(from caller, target *node, handleID uint64) {
+	announced := t.startCloseAnnouncement(target, func(file *advisoryFile) bool { return file.hasHandle(handleID) })
+	_ = from.waitForChannel(t.fs.lifetime, announced) // The close succeeds in any case.
 }
 
 // startCloseAnnouncement returns nil if target has no advisory lock or request, or isNeeded is set and returns false.
-func (fs *fileSystem) startCloseAnnouncement(target *node, isNeeded func(*advisoryFile) bool) (announced <-chan struct{}) {
-	fs.advisory.mutex.Lock()
-	defer fs.advisory.mutex.Unlock()
-	file := fs.advisory.files[target]
+func (t *advisoryTable) startCloseAnnouncement(target *node, isNeeded func(*advisoryFile) bool) (announced <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	file := t.files[target]
 	if file == nil || isNeeded != nil && !isNeeded(file) {
 		return nil
 	}
 	if file.closeAnnounced == nil {
-		ctx, cancel := context.WithCancel(fs.lifetime)
+		ctx, cancel := context.WithCancel(t.fs.lifetime)
 		file.cancelAnnouncement = cancel
 		// ctx ends only when no lock is left, or the mount stops.
-		file.closeAnnounced = fs.getCloseBarrier(target).hold(ctx, func() {
+		file.closeAnnounced = t.getCloseBarrier(target).hold(ctx, func() {
 			// The kernel queues a RELEASE only after the reply to the last readahead of its open file.
-			_ = fs.waitForRequests(ctx, func(request fusedev.Summary) bool {
+			_ = t.fs.lifecycle.waitForRequests(ctx, func(request fusedev.Summary) bool {
 				return request.Opcode == fusedev.OpcodeRead && request.NodeID == target.id
 			})
-			fs.waitForWritebacks(ctx, target, file)
-			_ = fs.waitForReleases(ctx, target)
-			fs.withdrawIdleReservations(ctx, target)
+			t.waitForWritebacks(ctx, target, file)
+			_ = t.waitForReleases(ctx, target)
+			t.withdrawIdleReservations(ctx, target)
 		}, nil)
 	}
 	return file.closeAnnounced
@@ -59,23 +59,24 @@ const (
 
 // waitForWritebacks returns once no writeback of target delays the RELEASE of a handle with a lock in file. The kernel
 // keeps the read-write handle that was mapped last until the end of a pass, whichever process has made the stores.
-func (fs *fileSystem) waitForWritebacks(ctx context.Context, target *node, file *advisoryFile) {
+func (t *advisoryTable) waitForWritebacks(ctx context.Context, target *node, file *advisoryFile) {
 	for start := time.Now(); time.Since(start) < writebackPassTimeout && ctx.Err() == nil; {
-		if !fs.hasMappableHolder(target, file) || len(fs.server.ListUnanswered(target.isWriteback)) == 0 {
+		if !t.hasMappableHolder(target, file) || len(t.fs.server.ListUnanswered(target.isWriteback)) == 0 {
 			return
 		}
-		_ = errors.Join(fs.waitForRequests(ctx, target.isWriteback), sleepContext(ctx, writebackGapTimeout))
+		_ = errors.Join(t.fs.lifecycle.waitForRequests(ctx, target.isWriteback), sleepContext(ctx, writebackGapTimeout))
 	}
 }
 
 // hasMappableHolder reports whether target has pages, and a read-write handle has a lock in file.
-func (fs *fileSystem) hasMappableHolder(target *node, file *advisoryFile) bool {
+func (t *advisoryTable) hasMappableHolder(target *node, file *advisoryFile) bool {
+	fs := t.fs
 	var handleIDs []uint64
-	fs.advisory.mutex.Lock()
+	t.mutex.Lock()
 	for _, state := range file.locks {
 		handleIDs = append(handleIDs, state.handleID)
 	}
-	fs.advisory.mutex.Unlock()
+	t.mutex.Unlock()
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	return target.cache.hasPages && slices.ContainsFunc(handleIDs, func(id uint64) bool {
@@ -85,17 +86,17 @@ func (fs *fileSystem) hasMappableHolder(target *node, file *advisoryFile) bool {
 
 // announceWait holds the wait barrier of target, which has a request, until endWait. A request that is canceled while no daemon
 // runs can still be granted. The barrier's release is then delayed too, so a try-lock waits instead of reporting that grant.
-func (fs *fileSystem) announceWait(target *node) (announced <-chan struct{}, endWait func()) {
-	fs.advisory.mutex.Lock()
-	defer fs.advisory.mutex.Unlock()
-	file := fs.advisory.files[target]
+func (t *advisoryTable) announceWait(target *node) (announced <-chan struct{}, endWait func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	file := t.files[target]
 	if file.waiterCount++; file.waiterCount == 1 {
-		ctx, cancel := context.WithCancel(fs.lifetime)
-		file.waitAnnounced, file.cancelWaitAnnouncement = fs.getWaitBarrier(target).hold(ctx, func() {}, nil), cancel
+		ctx, cancel := context.WithCancel(t.fs.lifetime)
+		file.waitAnnounced, file.cancelWaitAnnouncement = t.getWaitBarrier(target).hold(ctx, func() {}, nil), cancel
 	}
 	return file.waitAnnounced, func() {
-		fs.advisory.mutex.Lock()
-		defer fs.advisory.mutex.Unlock()
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
 		if file.waiterCount--; file.waiterCount == 0 {
 			file.cancelWaitAnnouncement()
 		}
@@ -111,8 +112,9 @@ func (f *advisoryFile) hasHandle(handleID uint64) bool {
 	return false
 }
 
-func (fs *fileSystem) getCloseBarrier(target *node) barrier {
-	return barrier{fs.client, fs.getResource(closeFamily, target, loftlock.Write), &fs.gate}
+func (t *advisoryTable) getCloseBarrier(target *node) barrier {
+	fs := t.fs
+	return barrier{fs.client, fs.locks.getResource(closeFamily, target, loftlock.Write), &fs.gate}
 }
 
 // waitFamily is separate from closeFamily, since a close must not wait for the waiter's node as the master.
@@ -121,31 +123,32 @@ const waitFamily = "wait"
 // waiterQueryTimeout bounds the delay of a failed try-lock by a silent master or holder of the wait barrier.
 const waiterQueryTimeout = 100 * time.Millisecond
 
-func (fs *fileSystem) getWaitBarrier(target *node) barrier {
-	return barrier{fs.client, fs.getResource(waitFamily, target, loftlock.Write), &fs.gate}
+func (t *advisoryTable) getWaitBarrier(target *node) barrier {
+	fs := t.fs
+	return barrier{fs.client, fs.locks.getResource(waitFamily, target, loftlock.Write), &fs.gate}
 }
 
 // waitForClosedFiles returns once each close of request.node and each interrupted wait that has returned on any node has
 // released its locks.
-func (fs *fileSystem) waitForClosedFiles(ctx context.Context, request advisoryRequest) error {
-	if err := fs.getCloseBarrier(request.node).pass(ctx); err != nil || !fs.mayHaveSilentWaiter(ctx, request.node) {
+func (t *advisoryTable) waitForClosedFiles(ctx context.Context, request advisoryRequest) error {
+	if err := t.getCloseBarrier(request.node).pass(ctx); err != nil || !t.mayHaveSilentWaiter(ctx, request.node) {
 		return err
 	}
 	// Only the grant to a silent daemon needs the wait barrier, whose pass would get a frozen mount killed.
-	if isSilent, err := fs.mayHaveSilentConflict(ctx, request); err != nil || !isSilent {
+	if isSilent, err := t.mayHaveSilentConflict(ctx, request); err != nil || !isSilent {
 		return err
 	}
-	return fs.getWaitBarrier(request.node).pass(ctx)
+	return t.getWaitBarrier(request.node).pass(ctx)
 }
 
 // mayHaveSilentWaiter returns false if the daemon of each mount with a waiter for target answers. Its cost does not depend
 // on the number of the file's locks.
-func (fs *fileSystem) mayHaveSilentWaiter(ctx context.Context, target *node) bool {
+func (t *advisoryTable) mayHaveSilentWaiter(ctx context.Context, target *node) bool {
 	isPossible := true
-	_ = fs.runQuery(ctx, func() error { // It fails only if ctx has ended.
+	_ = t.fs.runQuery(ctx, func() error { // It fails only if ctx has ended.
 		ctx, cancel := context.WithTimeout(ctx, waiterQueryTimeout)
 		defer cancel()
-		dump, err := fs.client.GetLocks(ctx, fs.getWaitBarrier(target).resource)
+		dump, err := t.fs.client.GetLocks(ctx, t.getWaitBarrier(target).resource)
 		isPossible = err != nil || mayHaveSilentHolder(dump)
 		return nil
 	})
@@ -153,12 +156,12 @@ func (fs *fileSystem) mayHaveSilentWaiter(ctx context.Context, target *node) boo
 }
 
 // mayHaveSilentConflict returns false if request has no conflict, or one whose daemon answers.
-func (fs *fileSystem) mayHaveSilentConflict(ctx context.Context, request advisoryRequest) (bool, error) {
+func (t *advisoryTable) mayHaveSilentConflict(ctx context.Context, request advisoryRequest) (bool, error) {
 	if request.owner.isFlock {
-		dump, err := fs.queryLocks(ctx, request.resource)
+		dump, err := t.fs.queryLocks(ctx, request.resource)
 		return mayHaveSilentHolder(dump), err
 	}
-	holder, err := fs.findRecordConflict(ctx, request)
+	holder, err := t.findRecordConflict(ctx, request)
 	return holder != nil && isSilentHolder(*holder), err
 }
 
@@ -169,8 +172,8 @@ func mayHaveSilentHolder(dump loftlock.LockDump) bool {
 }
 
 // waitForReleases is waitForClosedFiles for this mount.
-func (fs *fileSystem) waitForReleases(ctx context.Context, target *node) error {
-	return fs.waitForRequests(ctx, func(request fusedev.Summary) bool {
+func (t *advisoryTable) waitForReleases(ctx context.Context, target *node) error {
+	return t.fs.lifecycle.waitForRequests(ctx, func(request fusedev.Summary) bool {
 		return request.Opcode == fusedev.OpcodeRelease && request.NodeID == target.id
 	})
 }

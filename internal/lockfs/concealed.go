@@ -23,12 +23,12 @@ func (fs *fileSystem) readNamedDirectory(name string) (entries []string, isKnown
 		relativePath, _ = filepath.Rel(fs.source.pathInFileSystem, path.Join("/", pathInFileSystem)) // Both are absolute.
 	} else {
 		fs.mutex.Lock()
-		parent := fs.nodesByInode[mountlink.ParseInode(name)]
+		parent := fs.nodes.byInode[mountlink.ParseInode(name)]
 		fs.mutex.Unlock()
-		if parent == nil || !parent.isDirectory() || fs.referenceWithDescriptor(parent, 0) != nil {
+		if parent == nil || !parent.isDirectory() || fs.nodes.referenceWithDescriptor(parent, 0) != nil {
 			return nil, false
 		}
-		defer fs.dropReference(parent)
+		defer fs.nodes.dropReference(parent)
 		descriptor = parent.descriptor
 	}
 	if !fs.source.canReach(relativePath) {

@@ -44,7 +44,7 @@ func (fs *fileSystem) waitForCopy(from caller, target *node, last *copyCall) err
 		return err
 	}
 	for hasEnded := !last.hasCopied; !hasEnded; {
-		hasEnded = fs.waitForCall(last.threadCall, blockedCallTimeout, func() bool { return fs.lifetime.Err() != nil })
+		hasEnded = fs.writeCalls.waitForCall(last.threadCall, blockedCallTimeout, func() bool { return fs.lifetime.Err() != nil })
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
@@ -71,8 +71,8 @@ func (fs *fileSystem) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRan
 	}
 	var pins pinSet
 	length := int(min(in.Len, maxCopyBytes))
-	pin, err := fs.pinForGrowth(target, in.OffOut+uint64(length), func() (pin lockcache.Pin, err error) {
-		if pins, err = fs.pinLocks(from, claims...); err == nil {
+	pin, err := fs.sizes.pinForGrowth(target, in.OffOut+uint64(length), func() (pin lockcache.Pin, err error) {
+		if pins, err = fs.locks.pinLocks(from, claims...); err == nil {
 			pin = pins[slices.Index(claims, required)]
 		}
 		return pin, err
@@ -90,7 +90,7 @@ func (fs *fileSystem) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRan
 		if err != nil {
 			return err
 		}
-		return fs.allocateSpace(func() (err error) {
+		return fs.removals.allocateSpace(func() (err error) {
 			length, err = unix.CopyFileRange(sourceDescriptor, new(int64(in.OffIn)), destination.descriptor,
 				new(changed.start), int(changed.end-changed.start), 0)
 			return err

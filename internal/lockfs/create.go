@@ -42,7 +42,7 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 		}
 		err := c.openFile()
 		if c.child != nil {
-			defer fs.dropReference(c.child)
+			defer fs.nodes.dropReference(c.child)
 		}
 		if err != nil {
 			closeDescriptor(c.descriptor)
@@ -67,7 +67,7 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 func (c *creation) openFile() (err error) {
 	fs, required := c.fs, claimRestartedCreation(c.parent)
 	if state := c.call.getState(); !state.restart.isCreation || !state.restart.isLastName(c.entryName) {
-		required = fs.claimDirectory(c.parent, names.Change)
+		required = fs.locks.claimDirectory(c.parent, names.Change)
 	}
 	if err = c.runWithParent(required); errors.Is(err, errNeedsExclusion) {
 		err = c.runWithParent(claimMeta(c.parent, loftlock.EX))
@@ -109,9 +109,9 @@ func (c *creation) reportFile(out *fuse.EntryOut) error {
 		return fs.reportEntry(c.entryName, child, false, out)
 	}
 	isCacheable := fs.entries.prepareLookup(c.from, c.parent, child)
-	pins, isPinned := fs.tryPinLocks(claimMeta(c.parent, loftlock.EX), claimMeta(child, loftlock.PR), claimData(child, loftlock.EX))
+	pins, isPinned := fs.locks.tryPinLocks(claimMeta(c.parent, loftlock.EX), claimMeta(child, loftlock.PR), claimData(child, loftlock.EX))
 	defer pins.unpinAll()
-	if !isPinned || pins[0].Sequence() != c.parentGrant || !fs.isNameOf(c.entryName, child) {
+	if !isPinned || pins[0].Sequence() != c.parentGrant || !fs.nodes.isNameOf(c.entryName, child) {
 		return fs.reportEntry(c.entryName, child, false, out)
 	}
 	fs.mutex.Lock()
@@ -135,7 +135,7 @@ func (c *creation) findOrCreateFile(isShared bool) error {
 	}
 	err := fs.checkCreation(in.Caller, c.entryName)
 	if err == nil {
-		err = fs.allocateSpace(func() error { return fs.runAsCreator(in.Caller, in.Umask, create) })
+		err = fs.removals.allocateSpace(func() error { return fs.runAsCreator(in.Caller, in.Umask, create) })
 	}
 	if c.isNew = err == nil; c.isNew {
 		fs.discardOvertakenAttributes(c.parent)
@@ -143,9 +143,9 @@ func (c *creation) findOrCreateFile(isShared bool) error {
 	}
 	switch {
 	case err == nil && isShared: // The name may already lead to another file.
-		c.child, err = fs.findOpenChild(c.entryName, c.descriptor)
+		c.child, err = fs.nodes.findOpenChild(c.entryName, c.descriptor)
 	case err == nil || errors.Is(err, unix.EEXIST) && in.Flags&unix.O_EXCL == 0:
-		if c.child, err = fs.findChild(c.parent, c.name, new(unix.Statx_t)); isShared && errors.Is(err, unix.ENOENT) {
+		if c.child, err = fs.nodes.findChild(c.parent, c.name, new(unix.Statx_t)); isShared && errors.Is(err, unix.ENOENT) {
 			return errNeedsExclusion
 		}
 	}
@@ -154,7 +154,7 @@ func (c *creation) findOrCreateFile(isShared bool) error {
 		return err
 	case c.isNew:
 		// One round trip then covers the writes, the change of mode or times, and the rename that usually follow.
-		fs.requestLocks([]claim{
+		fs.locks.requestLocks([]claim{
 			claimMeta(c.child, loftlock.EX), claimData(c.child, loftlock.EX), claimName(c.child, loftlock.EX),
 			claimOpen(c.child, in.Flags&unix.O_ACCMODE != unix.O_RDONLY),
 		}, (*lockcache.Entry).Request)

@@ -283,12 +283,12 @@ func (fs *fileSystem) reportStatus() {
 func (fs *fileSystem) startWriteback() {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	for _, target := range fs.nodesByID {
+	for _, target := range fs.nodes.byID {
 		if target.writableCount > 0 && target.cache.hasPages {
 			go fs.gate.runTask(func() {
 				// A page that waited for its lock would block further stores, possibly by a client that must replay.
-				if fs.getLock(lockKey{target, writeSlot}).Mode() == loftlock.EX {
-					fs.writeDirtyPages(target, allPages)
+				if fs.locks.getLock(lockKey{target, writeSlot}).Mode() == loftlock.EX {
+					fs.pages.writeDirtyPages(target, allPages)
 				}
 			})
 		}
@@ -300,7 +300,7 @@ func (fs *fileSystem) getStatus(includeProcesses bool) mountlink.Status {
 	status := mountlink.Status{
 		IdleTime:           boottime.Now() - time.Duration(fs.counters.lastUseTime.Load()),
 		ActiveRequestCount: int(fs.monitor.activeRequestCount.Load()),
-		CachedLockCount:    fs.locks.Len(),
+		CachedLockCount:    fs.locks.cache.Len(),
 		AdvisoryLockCount:  fs.advisory.getHeldCount(),
 		RequestCount:       fs.counters.requestCount.Load(),
 		LockWaitCount:      fs.counters.lockWaitCount.Load(),

@@ -41,9 +41,9 @@ func (fs *fileSystem) openData(from caller, opened *handle, flags uint32) (openF
 	if isDirect {
 		openFlags |= fuse.FOPEN_DIRECT_IO
 	}
-	defer fs.forgetReplacedSizes(target)
-	defer fs.resetAppendOffset(target)
-	if err := fs.lockAndSynchronizeSize(from, required); !isSizeDeferred(err) {
+	defer fs.writeCalls.forgetReplacedSizes(target)
+	defer fs.writeCalls.resetAppendOffset(target)
+	if err := fs.sizes.lockAndSynchronizeSize(from, required); !isSizeDeferred(err) {
 		return openFlags, err
 	}
 	return openFlags, nil
@@ -51,14 +51,14 @@ func (fs *fileSystem) openData(from caller, opened *handle, flags uint32) (openF
 
 // mayDirtyPages reports whether opened permits a writable shared mapping of FUSE's page cache.
 func (fs *fileSystem) mayDirtyPages(opened *handle) bool {
-	return opened.accessMode == unix.O_RDWR && !fs.usesPassthrough()
+	return opened.accessMode == unix.O_RDWR && !fs.passthrough.usesPassthrough()
 }
 
 // registerData is undone by closeData. It needs the mutex.
 func (fs *fileSystem) registerData(opened *handle) error {
 	if fs.mayDirtyPages(opened) {
 		opened.node.cache.readWriteCount++
-		fs.markMappable(opened.node)
+		fs.pages.markMappable(opened.node)
 	}
 	return fs.openNodes.Add(opened.node.id)
 }
@@ -68,15 +68,15 @@ func (fs *fileSystem) closeData(opened *handle) {
 	if fs.mayDirtyPages(opened) {
 		opened.node.cache.readWriteCount--
 	}
-	if opened.node.cache.readWriteCount == 0 && fs.mappableNodes[opened.node.inode] == opened.node {
-		delete(fs.mappableNodes, opened.node.inode)
+	if opened.node.cache.readWriteCount == 0 && fs.pages.mappableNodes[opened.node.inode] == opened.node {
+		delete(fs.pages.mappableNodes, opened.node.inode)
 	}
 	opened.node.removeDeferredHandle(opened)
 	if opened.node.writableCount == 0 {
 		opened.node.abandonedWrite = nil // Its thread ID may be reused.
 	}
 	if opened.node.handleCount == 0 && opened.node.removalTimer != nil {
-		fs.watchRemoval(opened.node)
+		fs.removals.watchRemoval(opened.node)
 	}
 	if opened.node.handleCount == 0 {
 		opened.node.sizeBarrier.endSubscription()
@@ -87,10 +87,10 @@ func (fs *fileSystem) closeData(opened *handle) {
 // Read implements fuse.RawFileSystem. It copies the data, since a splice would
 // read it after the lock is unpinned.
 func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	read := fs.readPages
+	read := fs.pages.readPages
 	if isDirect := in.ReadFlags&fuse.READ_LOCKOWNER != 0; isDirect {
 		read = fs.readIntoBuffer
-	} else if fs.usesPassthrough() {
+	} else if fs.passthrough.usesPassthrough() {
 		return nil, fuse.Status(errUncachedFile)
 	}
 	length, err := read(newCaller(cancel, &in.InHeader), fs.getHandle(in.Fh), buffer[:in.Size], int64(in.Offset))
@@ -100,9 +100,9 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 func (fs *fileSystem) readDirectly(from caller, opened *handle, buffer []byte, offset int64) (length int, err error) {
 	target := opened.node
 	if !fs.canMapDirectFiles.Load() { // Such a kernel does not write the dirty pages back first.
-		fs.writeDirtyPages(target, byteRange{offset, offset + int64(len(buffer))})
+		fs.pages.writeDirtyPages(target, byteRange{offset, offset + int64(len(buffer))})
 	}
-	err = fs.withLocks(from, func() (err error) {
+	err = fs.locks.withLocks(from, func() (err error) {
 		if length, err = opened.readAt(buffer, offset); length > 0 {
 			return nil // The next read reports an error.
 		}
@@ -122,16 +122,16 @@ func (fs *fileSystem) readIntoBuffer(from caller, opened *handle, buffer []byte,
 	target.size.history.observeRequest(from)
 	// The data may be that of an unfinished local write. A load of it would get SIGBUS past the kernel's size.
 	if length > 0 && target.size.mayBeBelow(uint64(offset)+uint64(length)) {
-		_ = fs.lockAndSynchronizeSize(from, claimData(target, loftlock.PR)) // The next access reports a failure.
+		_ = fs.sizes.lockAndSynchronizeSize(from, claimData(target, loftlock.PR)) // The next access reports a failure.
 	}
-	return length, fs.storeReadData(from, call, target, buffer[:length], offset)
+	return length, fs.pages.storeReadData(from, call, target, buffer[:length], offset)
 }
 
 // Write implements fuse.RawFileSystem.
 func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	write := fs.writeData
 	if isWriteback := in.WriteFlags&fuse.WRITE_CACHE != 0; isWriteback {
-		write = fs.writePages
+		write = fs.pages.writePages
 	}
 	length, err := write(newCaller(cancel, &in.InHeader), fs.getHandle(in.Fh), in, data)
 	return uint32(max(length, 0)), toStatus(err)
@@ -139,12 +139,12 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 
 // pinForWriteback pins the write lock of target in EX, for a change that another pin or the revocation may wait for.
 func (fs *fileSystem) pinForWriteback(from caller, target *node) (lockcache.Pin, error) {
-	if fs.hasLostLock(from.threadID) {
+	if fs.lostLocks.hasLostLock(from.threadID) {
 		return lockcache.Pin{}, errLocksUnavailable
 	}
-	for ; fs.getLock(lockKey{target, writeSlot}).Mode() == loftlock.EX; time.Sleep(callPollInterval) {
-		if pin, isPinned := fs.pinHeldLock(target, loftlock.EX); isPinned {
-			return pin, fs.validatePin(pin, claimWriteback(target))
+	for ; fs.locks.getLock(lockKey{target, writeSlot}).Mode() == loftlock.EX; time.Sleep(callPollInterval) {
+		if pin, isPinned := fs.pages.pinHeldLock(target, loftlock.EX); isPinned {
+			return pin, fs.locks.validatePin(pin, claimWriteback(target))
 		}
 		if err := fs.waitUntilActive(from); err != nil {
 			return lockcache.Pin{}, err
@@ -154,7 +154,7 @@ func (fs *fileSystem) pinForWriteback(from caller, target *node) (lockcache.Pin,
 }
 
 func (fs *fileSystem) pinLock(from caller, required claim) (lockcache.Pin, error) {
-	pins, err := fs.pinLocks(from, required)
+	pins, err := fs.locks.pinLocks(from, required)
 	if err != nil {
 		return lockcache.Pin{}, err
 	}
@@ -164,27 +164,27 @@ func (fs *fileSystem) pinLock(from caller, required claim) (lockcache.Pin, error
 func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, data []byte) (length int, err error) {
 	target, offset := opened.node, in.Offset
 	target.size.beginChange()
-	request := fs.beginWrite(from, target, in)
+	request := fs.writeCalls.beginWrite(from, target, in)
 	defer func() { target.recordWriteResult(from, err) }()
 	pin, err := fs.pinForWrite(from, target, request)
 	if err != nil {
-		fs.endWrite(target, request)
+		fs.writeCalls.endWrite(target, request)
 		return 0, err
 	}
 	defer pin.Unpin()
-	defer fs.endWrite(target, request)
+	defer fs.writeCalls.endWrite(target, request)
 	previousSize, err := fs.readSizeForWrite(target, pin)
 	if err != nil {
 		return 0, err
 	}
 	if offset != previousSize && (request.isAppend || target.size.exactGrant.Load() != pin.Sequence()) {
 		var isKnown bool
-		if request.isAppend, isKnown = fs.isAppendCall(target, in); !isKnown {
-			err = fs.checkUnknownWrite(opened, in, request, previousSize)
+		if request.isAppend, isKnown = fs.writeCalls.isAppendCall(target, in); !isKnown {
+			err = fs.writeCalls.checkUnknownWrite(opened, in, request, previousSize)
 		}
 	}
 	if err != nil {
-		_ = fs.synchronizeSize(from, target) // A repetition of the call needs that, and reports a failure of the source.
+		_ = fs.sizes.synchronizeSize(from, target) // A repetition of the call needs that, and reports a failure of the source.
 		return 0, err
 	}
 	flags := getSyncFlags(in.Flags)
@@ -197,13 +197,13 @@ func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, d
 		cached = byteRange{int64(in.Offset), int64(in.Offset) + int64(len(data))}
 	} else {
 		if target.size.mayExceed(previousSize) { // A read would otherwise start a refresh that the write outdates.
-			_ = fs.synchronizeSize(from, target) // The write reports a failure of the source.
+			_ = fs.sizes.synchronizeSize(from, target) // The write reports a failure of the source.
 		}
-		fs.waitForRefreshes(target)
+		fs.sizes.waitForRefreshes(target)
 	}
-	err = fs.withoutPages(target, changed, cached, func() (err error) {
+	err = fs.pages.withoutPages(target, changed, cached, func() (err error) {
 		if changed.end > int64(previousSize) {
-			fs.waitForShortRead(target)
+			fs.sizes.waitForShortRead(target)
 		}
 		if err = fs.waitUntilActive(from); err == nil && in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 			err = fs.clearSetIDBits(in.Caller, target)
@@ -218,7 +218,7 @@ func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, d
 		if request.isAppend && flags != unix.RWF_APPEND { // It may have failed only in its flush.
 			return write()
 		}
-		return fs.allocateSpace(write)
+		return fs.removals.allocateSpace(write)
 	})
 	if err != nil {
 		return 0, err
@@ -252,14 +252,14 @@ func (fs *fileSystem) pinForWrite(from caller, target *node, request *writeReque
 	if request.isContinuation {
 		return fs.pinForWriteback(from, target)
 	}
-	if request.isCached && !fs.hasLostLock(from.threadID) {
-		return fs.pinForPages(from, target, fs.addPageRequest(from, target, pageRequest{byteRange: allPages, write: request}))
+	if request.isCached && !fs.lostLocks.hasLostLock(from.threadID) {
+		return fs.pages.pinForPages(from, target, fs.pages.addPageRequest(from, target, pageRequest{byteRange: allPages, write: request}))
 	}
 	end := request.endOffset
 	if request.isAppend {
 		end = math.MaxUint64
 	}
-	pin, err := fs.pinDataForGrowth(from, target, end)
+	pin, err := fs.sizes.pinDataForGrowth(from, target, end)
 	if err == nil {
 		fs.mutex.Lock()
 		defer fs.mutex.Unlock()
@@ -280,29 +280,29 @@ type dataChange struct {
 // finishChange gives the size after change to every node that has target open. pin has the write lock in EX.
 func (fs *fileSystem) finishChange(target *node, pin lockcache.Pin, change dataChange) error {
 	if target.cache.hasOutdatedMode.Swap(false) {
-		fs.invalidateInode(target, attributesOnly, 0)
+		fs.notifier.invalidateInode(target, attributesOnly, 0)
 	}
 	if change.kernelEnd > change.size && !change.isCached {
-		fs.finishPageReads(target)
+		fs.pages.finishPageReads(target)
 	}
 	var exactGrant uint64
 	isExact := target.size.recordExtension(change.call, change.kernelEnd, change.size)
 	if !change.isCached { // A refresh may wait for the last page of the write.
-		fs.waitForRefreshes(target)
+		fs.sizes.waitForRefreshes(target)
 	}
 	switch {
 	case isExact:
 		exactGrant = pin.Sequence()
 	case change.kernelEnd > change.size:
-		fs.repeatSynchronization(target)
+		fs.sizes.repeatSynchronization(target)
 	default:
-		_ = fs.synchronizeSize(caller{}, target) // The next access reports a failure of the source.
+		_ = fs.sizes.synchronizeSize(caller{}, target) // The next access reports a failure of the source.
 	}
 	target.size.exactGrant.Store(exactGrant)
 	if change.size == change.previousSize {
 		return nil
 	}
-	return fs.publishSize(target, pin)
+	return fs.sizes.publishSize(target, pin)
 }
 
 // changeData runs apply, which changes the bytes in changed and may extend target. pin has the write lock in EX.
@@ -313,9 +313,9 @@ func (fs *fileSystem) changeData(
 	if change.previousSize, err = readSize(target.descriptor); err != nil {
 		return err
 	}
-	fs.waitForRefreshes(target)
-	applyErr := fs.withoutPages(target, changed, byteRange{}, func() error {
-		fs.waitForShortRead(target)
+	fs.sizes.waitForRefreshes(target)
+	applyErr := fs.pages.withoutPages(target, changed, byteRange{}, func() error {
+		fs.sizes.waitForShortRead(target)
 		if err := fs.waitUntilActive(from); err != nil {
 			return err
 		}
@@ -334,7 +334,7 @@ func (fs *fileSystem) changeData(
 func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	opened, from := fs.getHandle(in.Fh), newCaller(cancel, &in.InHeader)
 	opened.node.size.beginChange()
-	pin, err := fs.pinDataForGrowth(from, opened.node, in.Offset+in.Length)
+	pin, err := fs.sizes.pinDataForGrowth(from, opened.node, in.Offset+in.Length)
 	if err != nil {
 		return toStatus(err)
 	}
@@ -347,7 +347,7 @@ func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 		if err := fs.clearSetIDBits(in.Caller, opened.node); err != nil {
 			return err
 		}
-		return fs.allocateSpace(func() error {
+		return fs.removals.allocateSpace(func() error {
 			return unix.Fallocate(opened.descriptor, in.Mode, int64(in.Offset), int64(in.Length))
 		})
 	}))
@@ -356,8 +356,8 @@ func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 // Lseek implements fuse.RawFileSystem. The kernel sends only SEEK_DATA and SEEK_HOLE.
 func (fs *fileSystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	opened := fs.getHandle(in.Fh)
-	fs.writeDirtyPages(opened.node, byteRange{int64(in.Offset), allPages.end}) // They may fill a hole.
-	return toStatus(fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
+	fs.pages.writeDirtyPages(opened.node, byteRange{int64(in.Offset), allPages.end}) // They may fill a hole.
+	return toStatus(fs.locks.withLocks(newCaller(cancel, &in.InHeader), func() error {
 		descriptor, err := opened.getDescriptor()
 		if err != nil {
 			return err

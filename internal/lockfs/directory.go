@@ -17,7 +17,7 @@ import (
 // withDirectory is withNode for an operation on the entries of a directory. If another node has removed the directory,
 // NFS gives ESTALE where a local file system gives ENOENT.
 func (fs *fileSystem) withDirectory(id uint64, operation func(*node) error) fuse.Status {
-	return fs.withNode(id, func(directory *node) error {
+	return fs.nodes.withNode(id, func(directory *node) error {
 		err := operation(directory)
 		if fs.source.isNFS && errors.Is(err, unix.ESTALE) &&
 			errors.Is(readCurrentStat(directory.descriptor, new(unix.Statx_t)), unix.ESTALE) {
@@ -40,11 +40,11 @@ func (fs *fileSystem) reportNewEntry(header *fuse.InHeader, parent *node, name s
 	if err := fs.publishDirectoryChange(parent); err != nil {
 		return err
 	}
-	child, err := fs.findChild(parent, name, new(unix.Statx_t))
+	child, err := fs.nodes.findChild(parent, name, new(unix.Statx_t))
 	if err != nil {
 		return err
 	}
-	defer fs.dropReference(child)
+	defer fs.nodes.dropReference(child)
 	if header.NodeId != parent.id && child.isDirectory() { // The kernel would keep it below the alias.
 		return fs.reportAlias(child, out)
 	}
@@ -59,13 +59,13 @@ func (fs *fileSystem) createEntry(
 	return fs.withDirectory(header.NodeId, func(parent *node) error {
 		required := claimMeta(parent, loftlock.EX)
 		if fusedev.Opcode(header.Opcode) == fusedev.OpcodeMkdir { // In a shared directory, another node could replace any other file.
-			required = fs.claimDirectory(parent, names.Change)
+			required = fs.locks.claimDirectory(parent, names.Change)
 		}
-		return fs.withLocks(newCaller(cancel, header), func() error {
+		return fs.locks.withLocks(newCaller(cancel, header), func() error {
 			if err := fs.checkCreation(header.Caller, entryName{parent, name}); err != nil {
 				return err
 			}
-			if err := fs.allocateSpace(func() error {
+			if err := fs.removals.allocateSpace(func() error {
 				return fs.runAsCreator(header.Caller, umask, func() error { return create(parent) })
 			}); err != nil {
 				return err
@@ -103,14 +103,14 @@ func (fs *fileSystem) Symlink(
 func (e *enforcer) linkFile(guarded *guardedChange, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	fs, from := e.fileSystem, guarded.source.from
 	link := func(parent, target *node) error {
-		return fs.withLocks(from, func() error {
+		return fs.locks.withLocks(from, func() error {
 			if err := fs.checkCreation(in.Caller, entryName{parent, name}); err != nil {
 				return err
 			}
 			if fs.hidden.isRemoved(target) {
 				return unix.ENOENT
 			}
-			defer fs.pathChecks.invalidate(target)
+			defer fs.pathHolders.checks.invalidate(target)
 			change := pathChange{fs: fs, from: from, guarded: guarded}
 			if err := change.addLink(target, entryName{parent, name}, func() error {
 				return unix.Linkat(unix.AT_FDCWD, target.getPath(), parent.descriptor, name, unix.AT_SYMLINK_FOLLOW)
@@ -122,7 +122,7 @@ func (e *enforcer) linkFile(guarded *guardedChange, in *fuse.LinkIn, name string
 		}, claimMeta(parent, loftlock.EX), claimMeta(target, loftlock.EX))
 	}
 	return fs.withDirectory(in.NodeId, func(parent *node) error {
-		return toError(fs.withNode(in.Oldnodeid, func(target *node) error { return link(parent, target) }))
+		return toError(fs.nodes.withNode(in.Oldnodeid, func(target *node) error { return link(parent, target) }))
 	})
 }
 
@@ -145,7 +145,7 @@ func (s *source) listHiddenEntries(directory *node) (hiddenNames []string, hasVi
 
 // OpenDir implements fuse.RawFileSystem.
 func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	return fs.withNode(in.NodeId, func(target *node) error {
+	return fs.nodes.withNode(in.NodeId, func(target *node) error {
 		if fs.mustReopenDirectory(&in.InHeader, target) {
 			return unix.ESTALE
 		}
@@ -168,9 +168,9 @@ var direntBuffers = sync.Pool{New: func() any { return new(direntBuffer) }}
 // ReadDir implements fuse.RawFileSystem. The kernel serializes the calls for one handle.
 func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	opened := fs.getHandle(in.Fh)
-	return toStatus(fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
+	return toStatus(fs.locks.withLocks(newCaller(cancel, &in.InHeader), func() error {
 		return fs.readEntries(opened, in, in.Size, out.AddDirEntry)
-	}, fs.claimDirectory(opened.node, names.Read)))
+	}, fs.locks.claimDirectory(opened.node, names.Read)))
 }
 
 // readEntries calls add until that fails, and reads up to readBytes at a time. It needs the meta lock of the directory.

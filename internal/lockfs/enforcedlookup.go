@@ -80,7 +80,7 @@ func (e *enforcer) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name st
 	hold, err := c.tryHold()
 	switch conflict, isConflict := errors.AsType[*accesslock.ConflictError](err); {
 	case isConflict && mayWait:
-		return e.withNode(header.NodeId, func(parent *node) error {
+		return e.nodes.withNode(header.NodeId, func(parent *node) error {
 			e.reportRetryLink(header.Caller, parent, out)
 			e.retryLinks.Store(out.NodeId, &retryLink{c, conflict})
 			return nil

@@ -39,7 +39,7 @@ const (
 func (fs *fileSystem) newAccessTable() *accesslock.Table {
 	return accesslock.NewTable(accesslock.Config{
 		Client: fs.client, Lockspace: fs.lockspace, QueryLocks: fs.queryLocks, ListProcesses: listProcesses,
-		MaxLockCount: min(max(fs.maxIdleCount/filesPerAccessLock, minAccessLockCount), maxAccessLockCount),
+		MaxLockCount: min(max(fs.nodes.maxIdleCount/filesPerAccessLock, minAccessLockCount), maxAccessLockCount),
 	})
 }
 
@@ -104,7 +104,7 @@ func (c *accessCall) addFile(name entryName) {
 func (c *accessCall) addChangedName(parentID uint64, name string) *accessCall {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if parent := c.nodesByID[parentID]; parent != nil {
+	if parent := c.nodes.byID[parentID]; parent != nil {
 		c.addFile(entryName{parent, name})
 		c.names, c.lockedNodes = append(c.names, entryName{parent, name}), append(c.lockedNodes, parent)
 	}
@@ -113,11 +113,11 @@ func (c *accessCall) addChangedName(parentID uint64, name string) *accessCall {
 
 // addNode adds a file or directory that the request uses. The request does not say by which of its links.
 func (c *accessCall) addNode(id uint64) *accessCall {
-	target, err := c.referenceNode(id)
+	target, err := c.nodes.referenceNode(id)
 	if err != nil {
 		return c // The request fails in the same way.
 	}
-	defer c.dropReference(target)
+	defer c.nodes.dropReference(target)
 	var stat unix.Statx_t
 	var lastLookup lookupResult
 	// The kernel's permission check has made the source's cached attributes current.
@@ -140,7 +140,7 @@ func (c *accessCall) addNode(id uint64) *accessCall {
 	}
 	c.access.Files = append(c.access.Files, accesslock.Entry{Inode: target.inode})
 	for _, cached := range target.names.entries {
-		c.addFile(entryName{c.nodesByID[cached.parentID], cached.name})
+		c.addFile(entryName{c.nodes.byID[cached.parentID], cached.name})
 	}
 	if lastLookup.child == target {
 		c.addFile(lastLookup.entryName)
@@ -263,7 +263,7 @@ func (c *accessCall) restartAndWait(call *systemCall, conflict *accesslock.Confl
 
 // isExempt is true for the mount's own requests, for those of unknown nodes, and where enforced locks are refused.
 func (c *accessCall) isExempt() bool {
-	return len(c.names) == 0 || c.usesPassthrough() || c.isOwnRequest(c.from.threadID) || c.moves.isOwnThread(c.from.threadID)
+	return len(c.names) == 0 || c.passthrough.usesPassthrough() || c.sizes.isOwnRequest(c.from.threadID) || c.moves.isOwnThread(c.from.threadID)
 }
 
 // run calls operation under the locks. If handle is not nil, they last until the handle that it then has is released.

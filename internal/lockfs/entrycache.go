@@ -114,7 +114,7 @@ func (c *entryCache) prepareLookup(from caller, parent, child *node) (isCacheabl
 	fs.mutex.Lock()
 	isContended := isEntryContended(parent, child)
 	fs.mutex.Unlock()
-	if isContended || fs.getLock(lockKey{child, nameSlot}).Mode() != loftlock.NoMode {
+	if isContended || fs.locks.getLock(lockKey{child, nameSlot}).Mode() != loftlock.NoMode {
 		return !isContended
 	}
 	claims := append(claimAttributes(child), claimName(child, loftlock.PR))
@@ -122,12 +122,12 @@ func (c *entryCache) prepareLookup(from caller, parent, child *node) (isCacheabl
 	if child.isRegular() && !child.holdsLock(metaSlot) && readCallType(from.threadID) == callOpen {
 		requested = append(requested, claimOpen(child, false))
 	}
-	fs.requestLocks(requested, (*lockcache.Entry).Request)
+	fs.locks.requestLocks(requested, (*lockcache.Entry).Request)
 	ctx, cancel := context.WithTimeout(fs.lifetime, lookupLockTimeout)
 	defer cancel()
 	for _, required := range claims {
 		// Without validatePin, so that one fetch from NFS follows all grants.
-		if pin, err := fs.waitForGrant(ctx, required); err == nil {
+		if pin, err := fs.locks.waitForGrant(ctx, required); err == nil {
 			pin.Unpin()
 		}
 	}
@@ -138,7 +138,7 @@ func (c *entryCache) prepareLookup(from caller, parent, child *node) (isCacheabl
 // The caller has pinned the meta lock of the parent, and has counted the lookup, so that no FORGET erases the record.
 // It calls getPending under the mutex.
 func (c *entryCache) cacheEntry(name entryName, child *node, attributeTimeout time.Duration, getPending func() *pendingEntry) time.Duration {
-	pin, isPinned := c.fs.tryPin(claimName(child, loftlock.PR))
+	pin, isPinned := c.fs.locks.tryPin(claimName(child, loftlock.PR))
 	if !isPinned {
 		return 0
 	}
@@ -147,7 +147,7 @@ func (c *entryCache) cacheEntry(name entryName, child *node, attributeTimeout ti
 	if !c.canInvalidate(child) {
 		maxTimeout = shortEntryTimeout
 	}
-	timeout := c.fs.getCacheTimeout(maxTimeout)
+	timeout := c.fs.notifier.getCacheTimeout(maxTimeout)
 	c.fs.mutex.Lock()
 	defer c.fs.mutex.Unlock()
 	// A change in the directory can make a revocation wait for the expiry.
@@ -183,7 +183,7 @@ func (c *entryCache) canInvalidate(target *node) bool {
 // revokeEntries starts to invalidate the entries of target as for another node, and reports whether it has any.
 func (c *entryCache) revokeEntries(target *node) (hasEntries bool) {
 	if hasEntries = c.markConflict(target); hasEntries {
-		c.fs.getLock(lockKey{target, nameSlot}).Release()
+		c.fs.locks.getLock(lockKey{target, nameSlot}).Release()
 	}
 	return hasEntries
 }
@@ -268,7 +268,7 @@ func (c *entryCache) waitForReplies(ctx context.Context, replies []entryReply, o
 	// Another request of the same thread may wait for the node that waits for this one, hence the timeout.
 	replyCtx, cancel := context.WithTimeout(ctx, mountlink.CacheTimeoutMargin)
 	defer cancel()
-	_ = c.fs.waitForRequests(replyCtx, func(request fusedev.Summary) bool {
+	_ = c.fs.lifecycle.waitForRequests(replyCtx, func(request fusedev.Summary) bool {
 		_, isSelected := startTicks[request.ThreadID]
 		return isSelected && slices.Contains(opcodes, request.Opcode)
 	})
@@ -286,7 +286,7 @@ func (c *entryCache) waitForReplies(ctx context.Context, replies []entryReply, o
 func (c *entryCache) runWithDirectoryLocks(call func()) {
 	c.waiterCount.Add(1)
 	defer c.waiterCount.Add(-1)
-	c.fs.runBlockingCall(call)
+	c.fs.notifier.runBlockingCall(call)
 }
 
 // newYieldingContext is for a wait for other nodes by a request that holds the kernel's lock of a directory. The
@@ -313,5 +313,5 @@ func (c *entryCache) expectRestart(directory *node) {
 	c.fs.mutex.Lock()
 	directory.cache.recordConflict(metaSlot)
 	c.fs.mutex.Unlock()
-	c.fs.invalidateInode(directory, attributesOnly, 0)
+	c.fs.notifier.invalidateInode(directory, attributesOnly, 0)
 }

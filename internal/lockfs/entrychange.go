@@ -137,7 +137,7 @@ func (c *entryChange) mayRestart() bool {
 
 func (c *entryChange) dropChildren() {
 	for _, child := range c.children {
-		c.fs.dropReference(child)
+		c.fs.nodes.dropReference(child)
 	}
 }
 
@@ -147,7 +147,7 @@ func (c *entryChange) prepareRestart(from caller) {
 	c.from = from
 	defer c.dropChildren()
 	for _, next := range c.entries {
-		if c.fs.referenceWithDescriptor(next.parent, 0) != nil {
+		if c.fs.nodes.referenceWithDescriptor(next.parent, 0) != nil {
 			return
 		}
 		c.children = append(c.children, next.parent)
@@ -183,7 +183,7 @@ func (c *entryChange) claimParents(mayShare bool) (claims []claim) {
 		case index > 0 && next.parent == c.entries[0].parent:
 			next.parentClaim = claims[0]
 		case mayShare:
-			next.parentClaim = c.fs.claimDirectory(next.parent, names.Change)
+			next.parentClaim = c.fs.locks.claimDirectory(next.parent, names.Change)
 		default:
 			next.parentClaim = claimMeta(next.parent, loftlock.EX)
 		}
@@ -206,7 +206,7 @@ func (c *entryChange) runWithParents(parentClaims []claim, operation func() erro
 			return err
 		}
 		pinned := slices.Concat(metaClaims, nameClaims)
-		err = c.fs.withLocks(c.from, func() (err error) {
+		err = c.fs.locks.withLocks(c.from, func() (err error) {
 			if metaClaims, nameClaims, err = c.resolveChildren(); err != nil {
 				return err
 			}
@@ -215,7 +215,7 @@ func (c *entryChange) runWithParents(parentClaims []claim, operation func() erro
 				if c.isShared() { // The name may have changed before a new pin.
 					return nil, len(claims) == 0
 				}
-				return c.fs.tryPinLocks(claims...)
+				return c.fs.locks.tryPinLocks(claims...)
 			}
 			pins, hasMetaLocks := tryPinOthers(metaClaims)
 			defer pins.unpinAll()
@@ -251,13 +251,13 @@ func (c *entryChange) resolveChildren() (metaClaims, nameClaims []claim, err err
 	for index := range c.entries {
 		next := &c.entries[index]
 		metaClaims = append(metaClaims, next.parentClaim)
-		if next.child, err = c.fs.findChild(next.parent, next.name, new(unix.Statx_t)); errors.Is(err, unix.ENOENT) {
+		if next.child, err = c.fs.nodes.findChild(next.parent, next.name, new(unix.Statx_t)); errors.Is(err, unix.ENOENT) {
 			continue
 		} else if err != nil {
 			return nil, nil, err
 		}
 		if slices.Contains(c.children, next.child) {
-			c.fs.dropReference(next.child)
+			c.fs.nodes.dropReference(next.child)
 		} else {
 			c.children = append(c.children, next.child)
 		}
@@ -274,7 +274,7 @@ func (c *entryChange) resolveChildren() (metaClaims, nameClaims []claim, err err
 
 // pinNames pins claims, which are in lock order. It returns errRestart rather than block a notification.
 func (c *entryChange) pinNames(claims []claim) (pins pinSet, err error) {
-	if pins, isPinned := c.fs.tryPinLocks(claims...); isPinned {
+	if pins, isPinned := c.fs.locks.tryPinLocks(claims...); isPinned {
 		return pins, nil
 	}
 	ctx, cancel := c.from.newContext(c.fs.lifetime, false)
@@ -283,11 +283,11 @@ func (c *entryChange) pinNames(claims []claim) (pins pinSet, err error) {
 		ctx, cancel = c.fs.entries.newYieldingContext(ctx)
 		defer cancel()
 	}
-	c.fs.requestLocks(claims, (*lockcache.Entry).Request)
+	c.fs.locks.requestLocks(claims, (*lockcache.Entry).Request)
 	// A first grant of the second lock waits for its notifications, during which the first lock must not be pinned:
 	// a request that cannot restart may need it.
 	for index, required := range slices.Concat(claims[1:], claims) {
-		pin, err := c.fs.waitForPin(ctx, required)
+		pin, err := c.fs.locks.waitForPin(ctx, required)
 		switch {
 		case err != nil && errors.Is(context.Cause(ctx), unix.ESTALE):
 			err = errRestart
@@ -339,12 +339,12 @@ func (c *entryChange) apply() error {
 		err = change()
 	}
 	for _, child := range c.children {
-		fs.pathChecks.invalidate(child)
+		fs.pathHolders.checks.invalidate(child)
 	}
 	if err != nil {
 		return err
 	}
-	fs.retainLockedInode(c.getVictim())
+	fs.removals.retainLockedInode(c.getVictim())
 	if !c.isShared() {
 		c.recordOwnChange()
 	}
@@ -386,7 +386,7 @@ func (c *entryChange) recordUnlink() {
 	}
 	c.fs.mutex.Lock()
 	defer c.fs.mutex.Unlock()
-	c.fs.watchRemoval(victim)
+	c.fs.removals.watchRemoval(victim)
 }
 
 func (c *entryChange) recordOwnChange() {

@@ -111,8 +111,8 @@ func (c *entryCache) watchReceiver(pending *pendingEntry) {
 	_, startUserTicks, startSystemTicks := callerinfo.ReadTimes(threadID)
 	for busyTime := time.Now(); !pending.isProcessed() && fs.lifetime.Err() == nil; time.Sleep(receiverPollInterval) {
 		// The thread waits for the reply itself, or may wait for a page or, in a listing, for another thread's lookup.
-		isWaiting := fs.hasRequest(pending.request)
-		hasDataRequests := fs.countDataRequests(pending.child) > 0
+		isWaiting := fs.writeCalls.hasRequest(pending.request)
+		hasDataRequests := fs.pages.countDataRequests(pending.child) > 0
 		fs.mutex.Lock()
 		hasPages, isListing := pending.child.cache.hasPages, pending.listedNames != nil
 		fs.mutex.Unlock()

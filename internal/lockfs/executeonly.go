@@ -38,7 +38,7 @@ func (fs *fileSystem) openSourceFile(from caller, opened *handle, in *fuse.OpenI
 	if !errors.Is(err, unix.EACCES) || in.Flags&executionFlag == 0 || !fs.source.isNFS || fs.owner.Uid != 0 {
 		return err
 	}
-	return fs.withLocks(from, func() error {
+	return fs.locks.withLocks(from, func() error {
 		var stat unix.Statx_t
 		if err := readStat(target.descriptor, "", &stat); err != nil {
 			return err

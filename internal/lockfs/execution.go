@@ -55,7 +55,7 @@ type openPin struct {
 
 // pinOpenLock pins required, which is a claim on an open lock. It returns ETXTBSY if the opposing lock is in use on any node.
 func (t *useTable) pinOpenLock(from caller, required claim) (openPin, error) {
-	pin, isPinned := t.fs.tryPin(required)
+	pin, isPinned := t.fs.locks.tryPin(required)
 	if !isPinned {
 		var err error
 		if pin, err = t.waitForPin(from, required); err != nil {
@@ -103,7 +103,7 @@ func (t *useTable) waitForPin(from caller, required claim) (lockcache.Pin, error
 	defer cancel()
 	opposing, hasOpposing := getOpposingKey(required.lockKey)
 	if !hasOpposing {
-		return t.fs.waitForPin(ctx, required)
+		return t.fs.locks.waitForPin(ctx, required)
 	}
 	ctx, failWait := context.WithCancelCause(ctx)
 	searchEnded := make(chan struct{})
@@ -116,7 +116,7 @@ func (t *useTable) waitForPin(from caller, required claim) (lockcache.Pin, error
 		}
 		failWait(unix.ETXTBSY)
 	})
-	pin, err := t.fs.waitForPin(ctx, required)
+	pin, err := t.fs.locks.waitForPin(ctx, required)
 	if failWait(nil); !search.Stop() {
 		<-searchEnded
 	}
@@ -138,18 +138,18 @@ func (t *useTable) isInUse(ctx context.Context, key lockKey) bool {
 // getMarker returns the resource that the users of key hold in CW, and that a waiter tries in PR.
 func (t *useTable) getMarker(key lockKey) loftlock.Resource {
 	if key.slot == executionSlot {
-		return t.fs.getResource(useFamily, key.node, loftlock.Meta)
+		return t.fs.locks.getResource(useFamily, key.node, loftlock.Meta)
 	}
-	return t.fs.getResource(useFamily, key.node, loftlock.Open)
+	return t.fs.locks.getResource(useFamily, key.node, loftlock.Open)
 }
 
 func (t *useTable) getBarrier(target *node) barrier {
-	return barrier{t.fs.client, t.fs.getResource(useFamily, target, loftlock.Write), &t.fs.gate}
+	return barrier{t.fs.client, t.fs.locks.getResource(useFamily, target, loftlock.Write), &t.fs.gate}
 }
 
 // updateMarker takes the marker of key if that lock is in use and blocks a request.
 func (t *useTable) updateMarker(key lockKey) {
-	if !t.fs.getLock(key).IsBlocking() {
+	if !t.fs.locks.getLock(key).IsBlocking() {
 		return
 	}
 	t.mutex.Lock()
@@ -168,10 +168,10 @@ func (t *useTable) holdMarker(ctx context.Context, key lockKey) {
 	defer endBarrier()
 	<-t.getBarrier(key.node).hold(barrierContext, func() {
 		// The kernel queues a RELEASE only after the reply to the last readahead of its open file.
-		_ = fs.waitForRequests(ctx, func(request fusedev.Summary) bool {
+		_ = fs.lifecycle.waitForRequests(ctx, func(request fusedev.Summary) bool {
 			return request.NodeID == key.node.id && (request.Opcode == fusedev.OpcodeRead || request.IsWriteback)
 		})
-		if _ = fs.waitForReleases(ctx, key.node); ctx.Err() != nil {
+		if _ = fs.advisory.waitForReleases(ctx, key.node); ctx.Err() != nil {
 			<-barrierContext.Done()
 		}
 	}, nil)

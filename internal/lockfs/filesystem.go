@@ -1,24 +1,19 @@
 package lockfs
 
 import (
-	"container/list"
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
-	"github.com/lofthouse-pictures/loftlock/internal/lockfs/backing"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
-	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
 // errLocksUnavailable fails the operations of a mount that stops or has lost its locks.
@@ -29,9 +24,20 @@ var errLocksUnavailable error = unix.EIO
 type fileSystem struct {
 	fuse.RawFileSystem // answers ENOSYS
 
+	nodes       nodeTable
+	pathHolders pathHolderFinder
+	lostLocks   lostLockTable
+	pages       pageCache
+	sizes       sizeSynchronizer
+	notifier    kernelNotifier
+	writeCalls  writeCallTracker
+	locks       ioLocks
+	passthrough passthroughFiles
+	removals    removalTracker
+	lifecycle   lifecycle
+
 	daemon     *daemonLink
 	client     *loftlock.Client // takes the I/O locks
-	locks      *lockcache.Cache
 	lockspace  string
 	advisory   advisoryTable
 	counters   counters
@@ -40,7 +46,6 @@ type fileSystem struct {
 	entries    entryCache
 	missing    missingNameCache
 	scans      scanPrefetcher
-	pathChecks pathCheckCache
 	moves      moveTracker
 	hidden     hiddenFiles
 	uses       useTable
@@ -51,72 +56,43 @@ type fileSystem struct {
 	jobGuards  jobGuardTable
 	// accessLocks is used by enforcer.
 	accessLocks *accesslock.Table
-	// lostLocks has the records that earlier mounts have left.
-	lostLocks atomic.Pointer[[]lostLocks]
-	// refusedHolders has the process IDs that hasLostLock has reported.
-	refusedHolders sync.Map
-	warn           func(message string)
+	warn        func(message string)
 
 	kernel      fusedev.Device
 	server      *fusedev.Server
 	protocol    *fuse.ProtocolServer
-	attached    attachment
 	initRequest fusedev.Request
-	armWatchdog armFunction
-	// backingFiles is nil without passthrough.
-	backingFiles *backing.Table
-	// exitPipe ends when this process is killed.
-	exitPipe *os.File
-	// guardRecord is nil if the page guard has not started.
-	guardRecord *os.File
 	// canMapDirectFiles is set on Linux 6.6 and later.
 	canMapDirectFiles atomic.Bool
-	// accountsWriteCalls is set on Linux 6.9 and later, where each write adds its length to write_bytes of its thread.
-	accountsWriteCalls atomic.Bool
-	barrierProbe       barrierProbe
 	// lacksNoReplace is set once the source has refused RENAME_NOREPLACE, as CephFS does.
 	lacksNoReplace atomic.Bool
 	// mountDevice is st_dev of the files on the mount.
 	mountDevice uint64
-	// hadBackingDevice says that getBackingDevicePath has existed.
-	hadBackingDevice bool
-	mountpoint       string
-	otherMounts      otherMounts
-	// blockingCallCount is the number of threads that wait for the kernel, which may itself wait for this process.
-	blockingCallCount atomic.Int64
-	// ownThreads has the IDs of the threads that are in runOwnRequests.
-	ownThreads sync.Map
+	mountpoint  string
 	// sourceChangeMutex is held shared during the system call that renames or removes an entry of the source.
 	sourceChangeMutex sync.RWMutex
 
-	source             source
-	root               *node
-	owner              fuse.Owner
-	maxIdleCount       int
-	maxDescriptorCount int
+	source source
+	root   *node
+	owner  fuse.Owner
 	// lifetime ends when the mount stops serving.
 	lifetime context.Context
 
 	// mutex guards the fields below and the mutable fields of every node.
 	// It is not held while waiting for the source or for the cluster.
-	mutex        sync.Mutex
-	nodesByID    map[uint64]*node
-	nodesByInode map[uint64]*node
-	// idleNodes holds each *node that has no reference and may have locks, the most recently used first.
-	// idleDescriptors holds those of them that have a descriptor.
-	idleNodes, idleDescriptors list.List
-	memory                     *memoryBudget
-	// isEvictionPaused is set during a handover.
-	isEvictionPaused bool
-	handles          map[uint64]*handle
-	// mappableNodes has, by inode number, the nodes that may be mapped for writing.
-	mappableNodes map[uint64]*node
-	openNodes     *fusedev.NodeTable
-	lastID        uint64 // of a node or a handle
-	// retainedInodes maps each descriptor of retainLockedInode to the flock resource of its file.
-	retainedInodes map[int]loftlock.Resource
-	// lastRemovalTime is that of the last watchRemoval, and fullSourceTime the end of the last wait for space that failed.
-	lastRemovalTime, fullSourceTime time.Time
+	mutex     sync.Mutex
+	handles   map[uint64]*handle
+	openNodes *fusedev.NodeTable
+	lastID    uint64 // of a node or a handle
+}
+
+// connectComponents gives the components their pointer to fs, and returns fs.
+func (fs *fileSystem) connectComponents() *fileSystem {
+	fs.nodes.fs, fs.locks.fs, fs.notifier.fs, fs.lifecycle.fs, fs.removals.fs, fs.scans.fs = fs, fs, fs, fs, fs, fs
+	fs.pages.fs, fs.sizes.fs, fs.writeCalls.fs, fs.passthrough.fs = fs, fs, fs, fs
+	fs.advisory.fs, fs.pathHolders.fs, fs.lostLocks.fs = fs, fs, fs
+	fs.entries.fs, fs.hidden.fs, fs.moves.fs, fs.missing.fs, fs.uses.fs = fs, fs, fs, fs, fs
+	return fs
 }
 
 func (fs *fileSystem) String() string { return "loftlock" }
@@ -130,10 +106,10 @@ func (fs *fileSystem) handleRequest(request fusedev.Request, buffer []byte) (rep
 	if request.GetOpcode() == fusedev.OpcodeInit {
 		fs.initRequest = slices.Clone(request)
 		fs.canMapDirectFiles.Store(request.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0)
-		fs.accountsWriteCalls.Store(request.GetCapabilities()&fuse.CAP_HAS_RESEND != 0)
+		fs.writeCalls.accountsWriteCalls.Store(request.GetCapabilities()&fuse.CAP_HAS_RESEND != 0)
 		fs.entries.canExpire.Store(request.GetCapabilities()&fuse.CAP_HAS_EXPIRE_ONLY != 0)
 	}
-	fs.counters.countRequest(request, fs.isOwnRequest(request.GetCaller().Pid))
+	fs.counters.countRequest(request, fs.sizes.isOwnRequest(request.GetCaller().Pid))
 	if request.GetOpcode() == fusedev.OpcodeSyncFs { // go-fuse has no handler for it.
 		return request.EncodeFailure(unix.Errno(toStatus(fs.source.flush())))
 	}
@@ -164,7 +140,7 @@ func (fs *fileSystem) finishRequest(request fusedev.Request, errno unix.Errno) e
 		return nil
 	}
 	fs.mutex.Lock()
-	target := fs.nodesByID[request.GetNodeID()]
+	target := fs.nodes.byID[request.GetNodeID()]
 	fs.mutex.Unlock()
 	if target == nil {
 		return nil
@@ -173,7 +149,7 @@ func (fs *fileSystem) finishRequest(request fusedev.Request, errno unix.Errno) e
 		fs.discardMissingNames(target)
 	}
 	if isChangeOfAlias {
-		fs.invalidateInode(target, attributesOnly, 0)
+		fs.notifier.invalidateInode(target, attributesOnly, 0)
 	}
 	if request.GetOpcode() == fusedev.OpcodeGetXAttr && isCheckOfRemovedDirectory(request.GetCaller().Pid, target, errno) {
 		return unix.ENODATA
@@ -199,7 +175,7 @@ func (fs *fileSystem) expireCalls() {
 
 // StatFs implements fuse.RawFileSystem.
 func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	return fs.withNode(header.NodeId, func(target *node) error {
+	return fs.nodes.withNode(header.NodeId, func(target *node) error {
 		var usage syscall.Statfs_t
 		err := syscall.Fstatfs(target.descriptor, &usage)
 		out.FromStatfsT(&usage)

@@ -59,10 +59,10 @@ func getDescriptor(connection syscall.Conn) int {
 	return descriptor
 }
 
-func (fs *fileSystem) freezeMount() (*frozenMount, error) {
+func (l *lifecycle) freezeMount() (*frozenMount, error) {
 	deadline := time.Now().Add(freezeTimeout)
 	for attemptTime := taskTimeout; ; attemptTime = min(2*attemptTime, maxAttemptTime) {
-		frozen := &frozenMount{fs: fs}
+		frozen := &frozenMount{fs: l.fs}
 		err := frozen.stopWork(attemptTime)
 		if err == nil {
 			err = frozen.freezeSessions()
@@ -80,10 +80,11 @@ func (fs *fileSystem) freezeMount() (*frozenMount, error) {
 	}
 }
 
-func (fs *fileSystem) setEvictionPaused(isPaused bool) {
+func (l *lifecycle) setEvictionPaused(isPaused bool) {
+	fs := l.fs
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	fs.isEvictionPaused = isPaused
+	fs.nodes.isEvictionPaused = isPaused
 }
 
 // stopWork freezes the gate and the server.
@@ -103,27 +104,28 @@ func (f *frozenMount) stopWork(timeout time.Duration) error {
 				requestCount, taskCount)
 		}
 	}
-	fs.entries.waitForReplies(fs.lifetime, fs.listRecentReplies())
+	fs.entries.waitForReplies(fs.lifetime, fs.lifecycle.listRecentReplies())
 	f.undoSteps = append(f.undoSteps, fs.server.Pause())
 	for fs.server.CountUnfinished() != len(fs.gate.listParkedRequests()) {
 		time.Sleep(freezePollInterval)
 	}
 	f.state.Requests = fs.gate.listParkedRequests()
-	if slices.ContainsFunc(f.state.Requests, fs.continuesPreparedCall) {
+	if slices.ContainsFunc(f.state.Requests, fs.lifecycle.continuesPreparedCall) {
 		return errors.New("a system call is between two requests")
 	}
 	return nil
 }
 
 // listRecentReplies returns the replies about names that the kernel may not have processed.
-func (fs *fileSystem) listRecentReplies() (replies []entryReply) {
+func (l *lifecycle) listRecentReplies() (replies []entryReply) {
+	fs := l.fs
 	replies = fs.calls.listReceivers(func(last lookupResult) bool { return last.child != nil })
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	for _, record := range fs.missing.byDirectory {
 		replies = append(replies, record.replies...)
 	}
-	for _, target := range fs.nodesByID {
+	for _, target := range fs.nodes.byID {
 		if target.names.hasEntries() {
 			replies = append(replies, target.names.replies...)
 		}
@@ -135,10 +137,11 @@ func (fs *fileSystem) listRecentReplies() (replies []entryReply) {
 }
 
 // continuesPreparedCall reports whether request relies on the parts of a systemCall that savedCall lacks.
-func (fs *fileSystem) continuesPreparedCall(request fusedev.Request) bool {
+func (l *lifecycle) continuesPreparedCall(request fusedev.Request) bool {
+	fs := l.fs
 	call := fs.calls.findCall(request.GetCaller().Pid)
 	fs.mutex.Lock()
-	target := fs.nodesByID[request.GetNodeID()]
+	target := fs.nodes.byID[request.GetNodeID()]
 	fs.mutex.Unlock()
 	if call == nil || target == nil || !target.isDirectory() {
 		return false

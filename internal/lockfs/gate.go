@@ -123,7 +123,7 @@ func (fs *fileSystem) handleGatedRequest(request fusedev.Request, buffer []byte)
 		return request.EncodeFailure(unix.ENAMETOOLONG)
 	}
 	isOwn := func() bool {
-		return fs.isOwnRequest(request.GetCaller().Pid) || fs.moves.isOwnThread(request.GetCaller().Pid)
+		return fs.sizes.isOwnRequest(request.GetCaller().Pid) || fs.moves.isOwnThread(request.GetCaller().Pid)
 	}
 	for {
 		fs.gate.enterRequest(request, isOwn)

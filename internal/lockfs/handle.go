@@ -56,7 +56,7 @@ func (fs *fileSystem) addHandle(opened *handle) uint64 {
 
 // insertHandle needs the mutex.
 func (fs *fileSystem) insertHandle(id uint64, opened *handle) {
-	fs.addReference(opened.node)
+	fs.nodes.addReference(opened.node)
 	opened.node.handleCount++
 	opened.node.wasListed = opened.node.isDirectory()
 	if opened.isWritable() {
@@ -73,7 +73,7 @@ func (fs *fileSystem) getHandle(id uint64) *handle {
 
 // Open implements fuse.RawFileSystem.
 func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	return fs.withNode(in.NodeId, func(target *node) error {
+	return fs.nodes.withNode(in.NodeId, func(target *node) error {
 		if in.NodeId != target.id { // The pages of an alias are never invalidated.
 			fs.moves.settleFile(target)
 			return unix.ESTALE
@@ -105,7 +105,7 @@ func (fs *fileSystem) startOpen(from caller, target *node, flags uint32) (opened
 	if opened.accessMode == unix.O_WRONLY {
 		dataClaim.mode = loftlock.EX
 	}
-	fs.requestLocks([]claim{dataClaim, openClaim}, (*lockcache.Entry).Request)
+	fs.locks.requestLocks([]claim{dataClaim, openClaim}, (*lockcache.Entry).Request)
 	opened.pin, err = fs.uses.pinOpenLock(from, openClaim)
 	return opened, err
 }
@@ -118,13 +118,13 @@ func (fs *fileSystem) finishOpen(from caller, opened *handle, flags uint32, out 
 	}
 	fs.mutex.Lock()
 	if !target.wasOpened && !opened.isWritable() {
-		go fs.prefetchNextFrames(target.parent, target.name)
+		go fs.scans.prefetchNextFrames(target.parent, target.name)
 	}
 	target.wasOpened = true
 	fs.mutex.Unlock()
 	out.Fh = fs.addHandle(opened)
-	if out.OpenFlags, err = fs.openData(from, opened, flags); err == nil && fs.usesPassthrough() {
-		err = fs.startPassthrough(opened, out)
+	if out.OpenFlags, err = fs.openData(from, opened, flags); err == nil && fs.passthrough.usesPassthrough() {
+		err = fs.passthrough.startPassthrough(opened, out)
 	}
 	if err != nil {
 		fs.releaseHandle(out.Fh)
@@ -144,9 +144,9 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		}
 	}
 	from := newCaller(cancel, &in.InHeader)
-	_ = fs.publishMappedStores(from, opened) // The stores are in the source, and the attributes expire.
-	fs.releaseProcessLocks(from, opened.node, in.LockOwner)
-	fs.announceClose(from, opened.node, in.Fh)
+	_ = fs.passthrough.publishMappedStores(from, opened) // The stores are in the source, and the attributes expire.
+	fs.advisory.releaseProcessLocks(from, opened.node, in.LockOwner)
+	fs.advisory.announceClose(from, opened.node, in.Fh)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	return cmp.Or(opened.writebackStatus, toStatus(err))
@@ -157,7 +157,7 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { fs.releas
 
 func (fs *fileSystem) releaseHandle(id uint64) {
 	opened := fs.getHandle(id)
-	fs.releaseAdvisoryLocks(caller{}, opened.node, func(held *advisoryLock) bool { return held.handleID == id })
+	fs.advisory.releaseAdvisoryLocks(caller{}, opened.node, func(held *advisoryLock) bool { return held.handleID == id })
 	fs.mutex.Lock()
 	delete(fs.handles, id)
 	if opened.isWritable() {
@@ -167,11 +167,11 @@ func (fs *fileSystem) releaseHandle(id uint64) {
 	fs.closeData(opened)
 	fs.mutex.Unlock()
 	if opened.backingID != 0 {
-		fs.backingFiles.Release(opened.node.id)
+		fs.passthrough.backingFiles.Release(opened.node.id)
 	}
 	opened.close()
 	fs.uses.unpin(opened.pin)
-	fs.dropReference(opened.node)
+	fs.nodes.dropReference(opened.node)
 }
 
 // Fsync implements fuse.RawFileSystem.
@@ -179,10 +179,10 @@ func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	opened, from := fs.getHandle(in.Fh), newCaller(cancel, &in.InHeader)
 	err := fs.waitUntilActive(from)
 	if err == nil {
-		err = fs.writeRemotePages(from, opened.node)
+		err = fs.pages.writeRemotePages(from, opened.node)
 	}
 	if err == nil {
-		err = fs.publishMappedStores(from, opened)
+		err = fs.passthrough.publishMappedStores(from, opened)
 	}
 	if err != nil {
 		return toStatus(err)

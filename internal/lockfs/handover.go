@@ -72,24 +72,25 @@ func (h *handoverListener) checkSuccessor(successor handoverSocket) error {
 }
 
 // handOverMount returns nil if successor serves the mount. This process must then exit and change nothing more.
-func (fs *fileSystem) handOverMount(successor handoverSocket) (err error) {
+func (l *lifecycle) handOverMount(successor handoverSocket) (err error) {
+	fs := l.fs
 	defer successor.Close()
 	defer func() { successor.sendFailure(err) }()
 	ctx, cancel := context.WithTimeout(fs.lifetime, handoverTimeout)
 	defer cancel()
-	incarnation, err := fs.queryIncarnation(ctx)
+	incarnation, err := fs.lostLocks.queryIncarnation(ctx)
 	if err := errors.Join(err, successor.SetDeadline(time.Time{})); err != nil {
 		return fmt.Errorf("query the daemon: %w", err)
 	}
 	// An eviction can take 1 s, and a scan would start further ones between the attempts to freeze.
-	fs.trimIdleNodes(maxHandoverIdleCount)
-	fs.setEvictionPaused(true)
-	defer fs.setEvictionPaused(false)
-	frozen, err := fs.freezeMount()
+	fs.nodes.trimIdleNodes(maxHandoverIdleCount)
+	l.setEvictionPaused(true)
+	defer l.setEvictionPaused(false)
+	frozen, err := l.freezeMount()
 	if err != nil {
 		return err
 	}
-	frozen.state.Incarnation, frozen.state.StaleDevice = incarnation, fs.attached.staleDevice
+	frozen.state.Incarnation, frozen.state.StaleDevice = incarnation, l.attached.staleDevice
 	frozen.state.Listener = frozen.addDescriptor(getDescriptor(fs.handover.listener))
 	if err := frozen.transferState(successor); err != nil {
 		frozen.thaw()
@@ -98,7 +99,7 @@ func (fs *fileSystem) handOverMount(successor handoverSocket) (err error) {
 	// A failure is a crash of the successor, which the daemon now handles.
 	_ = errors.Join(successor.SetDeadline(time.Time{}), successor.sendMessage(handoverMessage{}))
 	// The successor has its own record and watchdog.
-	_ = errors.Join(os.Remove(fs.advisory.record.file.Name()), fs.armWatchdog(0, watchdogDisarmed))
+	_ = errors.Join(os.Remove(fs.advisory.record.file.Name()), l.armWatchdog(0, watchdogDisarmed))
 	return nil
 }
 
@@ -130,7 +131,7 @@ func (f *frozenMount) transferState(successor handoverSocket) error {
 }
 
 // handOverToInterim is handOverMount for a new process, which stops after timeout unless that is zero.
-func (fs *fileSystem) handOverToInterim(options *Options, timeout time.Duration) error {
+func (l *lifecycle) handOverToInterim(options *Options, timeout time.Duration) error {
 	command := options.NewInterimCommand(timeout)
 	if err := command.Start(); err != nil {
 		return err
@@ -139,11 +140,11 @@ func (fs *fileSystem) handOverToInterim(options *Options, timeout time.Duration)
 	go func() { exited <- command.Wait() }()
 	for expired := time.After(connectTimeout); ; {
 		select {
-		case successor := <-fs.handover.successors:
+		case successor := <-l.fs.handover.successors:
 			if peer, err := successor.getPeer(); err != nil || int(peer.Pid) == command.Process.Pid {
-				return fs.handOverMount(successor)
+				return l.handOverMount(successor)
 			}
-			if fs.handOverMount(successor) == nil { // Otherwise that process reports the failure.
+			if l.handOverMount(successor) == nil { // Otherwise that process reports the failure.
 				_ = command.Process.Kill() // It may have exited.
 				return nil
 			}

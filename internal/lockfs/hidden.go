@@ -125,11 +125,11 @@ func (h *hiddenFiles) removeFile(
 // closeIfUnused closes the descriptor of target if the caller has the only reference.
 func (h *hiddenFiles) closeIfUnused(target *node) (isClosed bool) {
 	fs, descriptor := h.fs, noDescriptor
-	_ = fs.waitForReleases(fs.lifetime, target) // It fails only if the mount stops.
+	_ = fs.advisory.waitForReleases(fs.lifetime, target) // It fails only if the mount stops.
 	fs.mutex.Lock()
 	target.wasUnlinked = true
 	if isClosed = target.referenceCount == 1; isClosed {
-		descriptor = fs.takeDescriptor(target)
+		descriptor = fs.nodes.takeDescriptor(target)
 	}
 	fs.mutex.Unlock()
 	closeDescriptor(descriptor)
@@ -141,12 +141,12 @@ func (h *hiddenFiles) closeIfUnused(target *node) (isClosed bool) {
 func (h *hiddenFiles) runIfClosed(target *node, operation func() error) error {
 	start := time.Now()
 	for _, index := range []slot{openReadSlot, openWriteSlot, executionSlot} {
-		own := h.fs.getLock(lockKey{target, index})
+		own := h.fs.locks.getLock(lockKey{target, index})
 		for own.Release(); own.Mode() != loftlock.NoMode && time.Since(start) < lookupLockTimeout; {
 			time.Sleep(replyPollInterval)
 		}
 	}
-	lock, err := h.fs.client.TryLock(h.fs.lifetime, h.fs.getResource(inodeFamily, target, loftlock.Open), loftlock.EX,
+	lock, err := h.fs.client.TryLock(h.fs.lifetime, h.fs.locks.getResource(inodeFamily, target, loftlock.Open), loftlock.EX,
 		notifyDaemonOfBlocking)
 	if err != nil {
 		if err := h.fs.waitUntilActive(caller{}); err != nil || h.fs.lifetime.Err() != nil {
@@ -194,7 +194,7 @@ func (h *hiddenFiles) scheduleDeletionAs(user credentials, name entryName) {
 		return
 	}
 	h.fs.mutex.Lock()
-	h.fs.addReference(name.parent)
+	h.fs.nodes.addReference(name.parent)
 	h.fs.mutex.Unlock()
 	go h.deleteWhenClosed(user, name, h.lockMarker(name))
 }
@@ -216,7 +216,7 @@ func (h *hiddenFiles) deleteWhenClosed(user credentials, name entryName, marker 
 	if marker != nil {
 		defer marker.UnlockAsync() //nolint:errcheck // It fails only if the lock is lost.
 	}
-	defer h.fs.dropReference(name.parent)
+	defer h.fs.nodes.dropReference(name.parent)
 	defer h.pending.Delete(name)
 	for interval := minDeletionInterval; sleepContext(h.fs.lifetime, interval) == nil; {
 		var err error
@@ -230,16 +230,16 @@ func (h *hiddenFiles) deleteWhenClosed(user credentials, name entryName, marker 
 
 func (h *hiddenFiles) tryDelete(name entryName) error {
 	fs := h.fs
-	file, err := fs.findChild(name.parent, name.name, new(unix.Statx_t))
+	file, err := fs.nodes.findChild(name.parent, name.name, new(unix.Statx_t))
 	if err != nil {
 		return err
 	}
-	defer fs.dropReference(file)
+	defer fs.nodes.dropReference(file)
 	// The first check spares the directory's lock.
 	if err := h.runIfClosed(file, func() error { return nil }); err != nil {
 		return err
 	}
-	return fs.withLocks(caller{}, func() error {
+	return fs.locks.withLocks(caller{}, func() error {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		if !h.closeIfUnused(file) {

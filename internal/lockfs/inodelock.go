@@ -29,8 +29,8 @@ const (
 var directoryBarrierName = strings.Repeat("\x01", unix.NAME_MAX+1)
 
 // waitForDirectoryLock returns once each call that held the kernel's lock of the directory nodeID has released it.
-func (fs *fileSystem) waitForDirectoryLock(nodeID uint64) {
-	fs.runBlockingCall(func() { _ = fs.kernel.InvalidateEntry(nodeID, directoryBarrierName) }) // It always fails.
+func (k *kernelNotifier) waitForDirectoryLock(nodeID uint64) {
+	k.runBlockingCall(func() { _ = k.fs.kernel.InvalidateEntry(nodeID, directoryBarrierName) }) // It always fails.
 }
 
 func isBarrierLookup(request fusedev.Request) bool {
@@ -39,9 +39,9 @@ func isBarrierLookup(request fusedev.Request) bool {
 
 // startFileBarrier returns a call that is blocked while the present holder keeps the kernel's lock of nodeID, if the probe has
 // confirmed that.
-func (fs *fileSystem) startFileBarrier(nodeID uint64) *backgroundCall {
+func (k *kernelNotifier) startFileBarrier(nodeID uint64) *backgroundCall {
 	return startBackgroundCall(func() {
-		fs.runBlockingCall(func() { _ = fs.kernel.InvalidateEntry(nodeID, fileBarrierName) }) // It always fails.
+		k.runBlockingCall(func() { _ = k.fs.kernel.InvalidateEntry(nodeID, fileBarrierName) }) // It always fails.
 	})
 }
 
@@ -53,14 +53,15 @@ type barrierProbe struct {
 
 // probeFileBarrier makes a call on the mount's root that holds its lock until answerBarrierProbe returns. A mount by root
 // reads the flags of each write, and needs no barrier.
-func (fs *fileSystem) probeFileBarrier() {
+func (k *kernelNotifier) probeFileBarrier() {
+	fs := k.fs
 	if fs.owner.Uid == 0 {
 		return
 	}
 	call := startBackgroundCall(func() {
-		fs.runOwnRequests(nil, func() {
-			fs.barrierProbe.threadID.Store(uint32(unix.Gettid()))
-			defer fs.barrierProbe.threadID.Store(0)
+		fs.sizes.runOwnRequests(nil, func() {
+			k.barrierProbe.threadID.Store(uint32(unix.Gettid()))
+			defer k.barrierProbe.threadID.Store(0)
 			_ = unix.Removexattr(fs.mountpoint, probeAttribute) // It always fails.
 		})
 	})
@@ -71,19 +72,19 @@ func (fs *fileSystem) probeFileBarrier() {
 }
 
 // answerBarrierProbe reports whether the REMOVEXATTR request of threadID for nodeID is from probeFileBarrier.
-func (fs *fileSystem) answerBarrierProbe(threadID uint32, nodeID uint64) (isAnswered bool) {
-	if threadID == 0 || threadID != fs.barrierProbe.threadID.Load() {
+func (k *kernelNotifier) answerBarrierProbe(threadID uint32, nodeID uint64) (isAnswered bool) {
+	if threadID == 0 || threadID != k.barrierProbe.threadID.Load() {
 		return false
 	}
-	barrier := fs.startFileBarrier(nodeID)
+	barrier := k.startFileBarrier(nodeID)
 	for blockedCount := 0; blockedCount < probePollCount; blockedCount++ {
-		if barrier.pollEnd() || fs.lifetime.Err() != nil {
+		if barrier.pollEnd() || k.fs.lifetime.Err() != nil {
 			return true
 		}
 		if !barrier.isBlocked() {
 			blockedCount = 0
 		}
 	}
-	fs.barrierProbe.isConfirmed.Store(true)
+	k.barrierProbe.isConfirmed.Store(true)
 	return true
 }

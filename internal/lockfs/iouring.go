@@ -39,7 +39,7 @@ func isRingCaller(threadID uint32) bool {
 
 // listRingTransfers returns the reads or the writes that may be of target, in the submission queues among the thread's
 // mappings. A registered file is not identified, and its current offset counts as requestOffset.
-func (fs *fileSystem) listRingTransfers(
+func (t *writeCallTracker) listRingTransfers(
 	threadID uint32, mappings []fileMapping, target *node, isWrite bool, requestOffset int64,
 ) (transfers []callerinfo.Transfer) {
 	const entriesOffset, entryBytes, fixedFileFlag = 0x10000000, 64, 1 // IORING_OFF_SQES and IOSQE_FIXED_FILE
@@ -60,7 +60,7 @@ func (fs *fileSystem) listRingTransfers(
 			var entry ringEntry
 			_, _ = binary.Decode(encoded, binary.NativeEndian, &entry) // encoded is long enough.
 			if _, isChecked := isTarget[entry.Descriptor]; !isChecked {
-				isTarget[entry.Descriptor] = fs.isTargetDescriptor(threadID, entry.Descriptor, target)
+				isTarget[entry.Descriptor] = t.isTargetDescriptor(threadID, entry.Descriptor, target)
 			}
 			isRegistered := entry.EntryFlags&fixedFileFlag != 0
 			if isRegistered && entry.Offset == callerinfo.CurrentOffset {

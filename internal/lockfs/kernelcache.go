@@ -64,55 +64,66 @@ func (c *kernelCache) hasRecentConflict(index slot) bool {
 	return c.conflictDeadlines[index] != 0 && boottime.Now() < c.conflictDeadlines[index]
 }
 
+// kernelNotifier bounds and invalidates the kernel's caches, and waits for the kernel's locks.
+type kernelNotifier struct {
+	fs *fileSystem
+	// blockingCallCount is the number of threads that wait for the kernel, which may itself wait for this process.
+	blockingCallCount atomic.Int64
+	// hadBackingDevice says that getBackingDevicePath has existed.
+	hadBackingDevice bool
+	barrierProbe     barrierProbe
+}
+
 // getCacheTimeout returns how long the kernel may use what it is told under a lock: maxTimeout, but never past the lease.
-func (fs *fileSystem) getCacheTimeout(maxTimeout time.Duration) time.Duration {
-	remaining, _ := fs.client.Lease()
+func (k *kernelNotifier) getCacheTimeout(maxTimeout time.Duration) time.Duration {
+	remaining, _ := k.fs.client.Lease()
 	timeout := max(min(remaining-mountlink.CacheTimeoutMargin, maxTimeout), 0)
-	fs.extendCacheDeadline(timeout)
+	k.extendCacheDeadline(timeout)
 	return timeout
 }
 
 // extendCacheDeadline precedes a reply with timeout. If the mount ends, the daemon keeps its locks until that deadline.
-func (fs *fileSystem) extendCacheDeadline(timeout time.Duration) {
-	stored, negated := fs.advisory.record.negatedCacheDeadline, -int64(boottime.Now()+timeout)
+func (k *kernelNotifier) extendCacheDeadline(timeout time.Duration) {
+	stored, negated := k.fs.advisory.record.negatedCacheDeadline, -int64(boottime.Now()+timeout)
 	for previous := stored.Load(); negated < previous && !stored.CompareAndSwap(previous, negated); {
 		previous = stored.Load()
 	}
 }
 
 // getRemainingCacheTime returns the time until all replies have expired, without mountlink.CacheTimeoutMargin.
-func (fs *fileSystem) getRemainingCacheTime() time.Duration {
-	return time.Duration(-fs.advisory.record.negatedCacheDeadline.Load()) - boottime.Now()
+func (k *kernelNotifier) getRemainingCacheTime() time.Duration {
+	return time.Duration(-k.fs.advisory.record.negatedCacheDeadline.Load()) - boottime.Now()
 }
 
 // getAttributeTimeout returns the timeout for attributes, which are those of target. It is long for a file that is unlikely to
 // change. A directory's stays short, and so ends every path walk soon after the mount has failed. With passthrough, a store to a
 // mapping changes the attributes without a lock.
-func (fs *fileSystem) getAttributeTimeout(target *node, attributes *fuse.Attr) time.Duration {
-	if target.isDirectory() || target.isFIFO() || fs.usesPassthrough() ||
-		fs.advisory.record.changes.CacheOffset == 0 || time.Since(attributes.ChangeTime()) < stableFileAge {
-		return fs.getCacheTimeout(mountlink.MaxCacheTimeout)
+func (k *kernelNotifier) getAttributeTimeout(target *node, attributes *fuse.Attr) time.Duration {
+	if target.isDirectory() || target.isFIFO() || k.fs.passthrough.usesPassthrough() ||
+		k.fs.advisory.record.changes.CacheOffset == 0 || time.Since(attributes.ChangeTime()) < stableFileAge {
+		return k.getCacheTimeout(mountlink.MaxCacheTimeout)
 	}
-	return fs.getCacheTimeout(mountlink.LongCacheTimeout)
+	return k.getCacheTimeout(mountlink.LongCacheTimeout)
 }
 
 // runBlockingCall runs a system call that may wait uninterruptibly for a reply of this process.
-func (fs *fileSystem) runBlockingCall(call func()) {
-	fs.blockingCallCount.Add(1)
-	defer fs.blockingCallCount.Add(-1)
-	fs.gate.runCounted(true, call)
+func (k *kernelNotifier) runBlockingCall(call func()) {
+	k.blockingCallCount.Add(1)
+	defer k.blockingCallCount.Add(-1)
+	k.fs.gate.runCounted(true, call)
 }
 
-func (fs *fileSystem) invalidateAttributes(key lockKey) {
+func (k *kernelNotifier) invalidateAttributes(key lockKey) {
+	fs := k.fs
 	fs.mutex.Lock()
 	hasAttributes := key.node.cache.hasAttributes[key.slot]
 	fs.mutex.Unlock()
 	if !hasAttributes {
 		return
 	}
-	err := fs.notifyKernel(key.node, func() error { return fs.kernel.InvalidateInode(key.node.id, attributesOnly, 0) })
+	err := k.notifyKernel(key.node, func() error { return fs.kernel.InvalidateInode(key.node.id, attributesOnly, 0) })
 	// After an abort of the connection, the kernel keeps its caches for the files that are in use.
-	for err != nil && fs.getRemainingCacheTime() > -mountlink.CacheTimeoutMargin && !fs.isFileSystemFreed() {
+	for err != nil && k.getRemainingCacheTime() > -mountlink.CacheTimeoutMargin && !k.isFileSystemFreed() {
 		time.Sleep(mountlink.CacheTimeoutMargin)
 	}
 	fs.mutex.Lock()
@@ -121,27 +132,28 @@ func (fs *fileSystem) invalidateAttributes(key lockKey) {
 }
 
 // getBackingDevicePath returns a path that exists, if sysfs is mounted, as long as the kernel has the mount's file system.
-func (fs *fileSystem) getBackingDevicePath() string {
-	return fmt.Sprintf("/sys/class/bdi/%d:%d", unix.Major(fs.mountDevice), unix.Minor(fs.mountDevice))
+func (k *kernelNotifier) getBackingDevicePath() string {
+	return fmt.Sprintf("/sys/class/bdi/%d:%d", unix.Major(k.fs.mountDevice), unix.Minor(k.fs.mountDevice))
 }
 
 // isFileSystemFreed tells an unmount from an abort, which end the connection alike.
-func (fs *fileSystem) isFileSystemFreed() bool {
-	return fs.hadBackingDevice && errors.Is(unix.Access(fs.getBackingDevicePath(), unix.F_OK), unix.ENOENT)
+func (k *kernelNotifier) isFileSystemFreed() bool {
+	return k.hadBackingDevice && errors.Is(unix.Access(k.getBackingDevicePath(), unix.F_OK), unix.ENOENT)
 }
 
 // invalidateInode invalidates the attributes of target and its pages in a range. A
 // length of zero extends to the end of the file.
-func (fs *fileSystem) invalidateInode(target *node, offset, length int64) {
-	_ = fs.notifyKernel(target, func() error { return fs.kernel.InvalidateInode(target.id, offset, length) })
+func (k *kernelNotifier) invalidateInode(target *node, offset, length int64) {
+	_ = k.notifyKernel(target, func() error { return k.fs.kernel.InvalidateInode(target.id, offset, length) })
 }
 
 // notifyKernel runs notify, which sends a notification for target. It fails only if the connection has ended.
 //
 // The kernel answers ENOENT while it has not processed a lookup, whose attributes
 // it would then cache. It creates the inode or forgets the node soon after.
-func (fs *fileSystem) notifyKernel(target *node, notify func() error) (err error) {
-	fs.runBlockingCall(func() {
+func (k *kernelNotifier) notifyKernel(target *node, notify func() error) (err error) {
+	fs := k.fs
+	k.runBlockingCall(func() {
 		for err = notify(); errors.Is(err, unix.ENOENT); err = notify() {
 			fs.mutex.Lock()
 			isForgotten := target.lookupCount == target.delayedLookupCount

@@ -13,31 +13,32 @@ const fuseHandleType = 0x81
 
 // openKernelFile returns an O_PATH descriptor of target on this mount, or noDescriptor. A path would need lookups,
 // which can wait for other locks. It needs the size's mutex.
-func (fs *fileSystem) openKernelFile(from caller, target *node) int {
+func (k *kernelNotifier) openKernelFile(from caller, target *node) int {
+	fs := k.fs
 	if target == fs.root && fs.owner.Uid != 0 {
 		if descriptor, err := unix.Open(fs.mountpoint, pathFlags, 0); err == nil {
-			return fs.keepIfTarget(descriptor, target)
+			return k.keepIfTarget(descriptor, target)
 		}
 	}
 	if fs.owner.Uid == 0 {
-		if descriptor := fs.openKernelFileAsRoot(target); descriptor != noDescriptor {
+		if descriptor := k.openKernelFileAsRoot(target); descriptor != noDescriptor {
 			return descriptor
 		}
 	}
-	return fs.openProcessFile(from, target)
+	return k.openProcessFile(from, target)
 }
 
-func (fs *fileSystem) openKernelFileAsRoot(target *node) int {
+func (k *kernelNotifier) openKernelFileAsRoot(target *node) int {
 	opened := make(chan int)
 	// The calling thread may have the credentials of a program.
-	go fs.runOwnRequests(nil, func() { opened <- fs.openByNodeID(target) })
-	return fs.keepIfTarget(<-opened, target)
+	go k.fs.sizes.runOwnRequests(nil, func() { opened <- k.openByNodeID(target) })
+	return k.keepIfTarget(<-opened, target)
 }
 
 // openByNodeID needs CAP_DAC_READ_SEARCH. It selects the mount through the thread's working directory, since a
 // permanent descriptor would prevent the unmount. The thread stays in /, so a mount that serves must not use a relative path.
-func (fs *fileSystem) openByNodeID(target *node) int {
-	if unix.Unshare(unix.CLONE_FS) != nil || unix.Chdir(fs.mountpoint) != nil {
+func (k *kernelNotifier) openByNodeID(target *node) int {
+	if unix.Unshare(unix.CLONE_FS) != nil || unix.Chdir(k.fs.mountpoint) != nil {
 		return noDescriptor
 	}
 	defer func() { checkRestoration(unix.Chdir("/")) }()
@@ -53,13 +54,13 @@ func (fs *fileSystem) openByNodeID(target *node) int {
 }
 
 // openProcessFile finds target among the descriptors of from, or of every process if from is empty.
-func (fs *fileSystem) openProcessFile(from caller, target *node) int {
+func (k *kernelNotifier) openProcessFile(from caller, target *node) int {
 	openPath := func(path string) int {
 		descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return noDescriptor
 		}
-		return fs.keepIfTarget(descriptor, target)
+		return k.keepIfTarget(descriptor, target)
 	}
 	if descriptor := openPath(target.size.descriptorHint); descriptor != noDescriptor {
 		return descriptor
@@ -79,10 +80,10 @@ func (fs *fileSystem) openProcessFile(from caller, target *node) int {
 }
 
 // keepIfTarget returns descriptor if it is of target on this mount. Otherwise it closes it, and returns noDescriptor.
-func (fs *fileSystem) keepIfTarget(descriptor int, target *node) int {
+func (k *kernelNotifier) keepIfTarget(descriptor int, target *node) int {
 	var stat unix.Statx_t
 	err := readCachedStat(descriptor, "", &stat)
-	if err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == fs.mountDevice && stat.Ino == target.inode {
+	if err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == k.fs.mountDevice && stat.Ino == target.inode {
 		return descriptor
 	}
 	closeDescriptor(descriptor)
@@ -97,8 +98,8 @@ func readCachedStat(directory int, name string, stat *unix.Statx_t) error {
 
 // readMountInode returns the inode number of the file at path, if that is on this mount. It sends no request for a
 // link in /proc.
-func (fs *fileSystem) readMountInode(path string) (inode uint64, isOnMount bool) {
+func (k *kernelNotifier) readMountInode(path string) (inode uint64, isOnMount bool) {
 	var stat unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &stat)
-	return stat.Ino, err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == fs.mountDevice
+	return stat.Ino, err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == k.fs.mountDevice
 }

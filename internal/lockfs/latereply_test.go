@@ -30,7 +30,7 @@ func (f *fixture) prepareChmodReply(script string, handler fusedev.Handler) (fs 
 	device, requests, err := os.Pipe()
 	f.check(errors.Join(readErr, err))
 	f.Cleanup(func() { f.check(errors.Join(device.Close(), requests.Close())) })
-	fs, target = &fileSystem{lifetime: f.Context()}, &node{id: 2, handleCount: 1}
+	fs, target = (&fileSystem{lifetime: f.Context()}).connectComponents(), &node{id: 2, handleCount: 1}
 	fs.server, err = fusedev.NewServer(fusedev.Device(getDescriptor(device)), handler)
 	f.check(err)
 	target.size.recordReply(newThreadCall(caller{threadID: uint32(shell.Process.Pid)}, fusedev.OpcodeSetAttr, target), 1)
@@ -49,7 +49,7 @@ func TestNewSizeWaitsForUnsentChmodReply(t *testing.T) {
 		Opcode: uint32(fusedev.OpcodeSetAttr), NodeId: target.id, Caller: fuse.Caller{Pid: target.size.lastReply.Load().request.ThreadID},
 	}))
 	start := time.Now()
-	f.check(fs.waitForLastReply(caller{}, target, 2))
+	f.check(fs.sizes.waitForLastReply(caller{}, target, 2))
 	if elapsed := time.Since(start); !isClosed(answered) && elapsed < blockedReadTimeout {
 		t.Errorf("the wait ended after %v, before the reply was sent", elapsed)
 	}
@@ -60,15 +60,15 @@ func TestRevocationWaitsForRunnableCallerOfChmod(t *testing.T) {
 	t.Parallel()
 	f := &fixture{TB: t, cluster: clustertest.Start(t, localcluster.Options{NodeCount: 1})}
 	fs, target, _ := f.prepareChmodReply("while :; do :; done", nil)
-	fs.locks = lockcache.New(clustertest.Dial(t, f.cluster, 1), lockcache.Config{})
-	fs.addPageRequest(caller{}, target, pageRequest{byteRange: byteRange{0, pageBytes}})
+	fs.locks.cache = lockcache.New(clustertest.Dial(t, f.cluster, 1), lockcache.Config{})
+	fs.pages.addPageRequest(caller{}, target, pageRequest{byteRange: byteRange{0, pageBytes}})
 	threadID := target.size.lastReply.Load().request.ThreadID
 	var startTicks int
 	clustertest.WaitUntil(t, "the shell is in its loop", func() bool {
 		_, startTicks = callerinfo.ReadActivity(threadID)
 		return startTicks >= callEndTicks
 	})
-	fs.waitForBlockedChange(target)
+	fs.pages.waitForBlockedChange(target)
 	if _, ticks := callerinfo.ReadActivity(threadID); ticks-startTicks < callEndTicks {
 		t.Errorf("the wait ended after %d ticks of the caller: expected at least %d", ticks-startTicks, callEndTicks)
 	}

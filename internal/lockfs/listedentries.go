@@ -35,8 +35,8 @@ func (fs *fileSystem) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *
 	const sizeRatio = 4 // An entry of the reply is at least that many times as large as the source's, unless its name is long.
 	opened, from, call := fs.getHandle(in.Fh), newCaller(cancel, &in.InHeader), fs.calls.getCall(in.Pid)
 	fs.entries.observeRequest(from)
-	required := fs.claimDirectory(opened.node, names.Read)
-	return toStatus(fs.withLocks(from, func() error {
+	required := fs.locks.claimDirectory(opened.node, names.Read)
+	return toStatus(fs.locks.withLocks(from, func() error {
 		var files []listedFile
 		err := fs.readEntries(opened, in, in.Size/sizeRatio, func(next fuse.DirEntry) bool {
 			entryOut := out.AddDirLookupEntry(next)
@@ -50,7 +50,7 @@ func (fs *fileSystem) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *
 		}
 		expectedCount := len(files)
 		if call.isScanning() { // The lookup of the first file shows whether the scan continues.
-			expectedCount -= fs.reportListedFiles(&in.InHeader, opened.node, files[1:min(len(files), fs.maxIdleCount/scanCacheDivisor+1)])
+			expectedCount -= fs.reportListedFiles(&in.InHeader, opened.node, files[1:min(len(files), fs.nodes.maxIdleCount/scanCacheDivisor+1)])
 		}
 		call.observeListing(opened.node, expectedCount)
 		return nil
@@ -62,16 +62,16 @@ func (fs *fileSystem) reportListedFiles(header *fuse.InHeader, directory *node, 
 	var claims []claim
 	for index := range files {
 		file := &files[index]
-		if file.child, _ = fs.peekChild(directory, file.name, new(unix.Statx_t)); file.child != nil { // Its lookup reports a failure.
-			defer fs.dropReference(file.child)
-			claims = fs.appendLookupClaims(claims, directory, file.child)
+		if file.child, _ = fs.nodes.peekChild(directory, file.name, new(unix.Statx_t)); file.child != nil { // Its lookup reports a failure.
+			defer fs.nodes.dropReference(file.child)
+			claims = fs.scans.appendLookupClaims(claims, directory, file.child)
 		}
 	}
-	fs.requestLocks(claims, (*lockcache.Entry).Prefetch)
+	fs.locks.requestLocks(claims, (*lockcache.Entry).Prefetch)
 	ctx, cancel := context.WithTimeout(fs.lifetime, listingLockTimeout)
 	defer cancel()
 	for _, required := range claims {
-		fs.getLock(required.lockKey).WaitForRequest(ctx)
+		fs.locks.getLock(required.lockKey).WaitForRequest(ctx)
 	}
 	files = slices.DeleteFunc(files, func(file listedFile) bool { return file.child == nil })
 	pending := fs.entries.addPendingListing(header, directory, files)
@@ -92,13 +92,13 @@ func (fs *fileSystem) reportListedFiles(header *fuse.InHeader, directory *node, 
 // reportListedFile leaves each file to its lookup that may need an alias, or whose receiver may have to drop pages.
 func (fs *fileSystem) reportListedFile(pending *pendingEntry, name entryName, file listedFile) (isReported bool) {
 	child := file.child
-	pins, isPinned := fs.tryPinLocks(append(claimAttributes(child), claimName(child, loftlock.PR))...)
+	pins, isPinned := fs.locks.tryPinLocks(append(claimAttributes(child), claimName(child, loftlock.PR))...)
 	defer pins.unpinAll()
 	fs.mutex.Lock()
 	isIdle := child.handleCount == 0 && child.lastUnlink.Load() == nil && !isEntryContended(name.parent, child) &&
 		child.parent == name.parent && child.name == name.name
 	fs.mutex.Unlock()
-	if !isPinned || !isIdle || !child.isRegular() && child.fileType != unix.S_IFLNK || !fs.isNameOf(name, child) ||
+	if !isPinned || !isIdle || !child.isRegular() && child.fileType != unix.S_IFLNK || !fs.nodes.isNameOf(name, child) ||
 		fs.moves.recordFileName(name, child) {
 		return false
 	}

@@ -24,25 +24,26 @@ var (
 	errUsedOnOtherNode error = unix.EBUSY
 )
 
-func (fs *fileSystem) isLMDBOpenRequest(request advisoryRequest) bool {
+func (t *advisoryTable) isLMDBOpenRequest(request advisoryRequest) bool {
 	if request.bytes != lmdbUserByte || request.mode != loftlock.PR || !request.isBlocking {
 		return false
 	}
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
+	t.fs.mutex.Lock()
+	defer t.fs.mutex.Unlock()
 	return request.node.name == "lock.mdb" || strings.HasSuffix(request.node.name, "-lock")
 }
 
 // joinLMDBUsers checks after the grant, since the first user initializes the file under an exclusive lock.
-func (fs *fileSystem) joinLMDBUsers(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
-	if err := fs.acquireRecordLock(ctx, request, state); err != nil {
+func (t *advisoryTable) joinLMDBUsers(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
+	fs := t.fs
+	if err := t.acquireRecordLock(ctx, request, state); err != nil {
 		return err
 	}
 	var magic [4]byte
 	_, err := fs.readDirectly(request.from, fs.getHandle(request.handleID), magic[:], 0)
 	if err == nil && binary.NativeEndian.Uint32(magic[:]) == lmdbMagicNumber {
-		err = fs.tryTwice(ctx, request, func() error {
-			return fs.runQuery(ctx, func() error { return fs.checkLMDBUsers(ctx, request.resource) })
+		err = t.tryTwice(ctx, request, func() error {
+			return fs.runQuery(ctx, func() error { return t.checkLMDBUsers(ctx, request.resource) })
 		})
 	}
 	if errors.Is(err, loftlock.ErrWouldBlock) {
@@ -55,10 +56,10 @@ func (fs *fileSystem) joinLMDBUsers(ctx context.Context, request advisoryRequest
 }
 
 // checkLMDBUsers returns ErrWouldBlock if another node has a lock on lmdbUserByte of target.
-func (fs *fileSystem) checkLMDBUsers(ctx context.Context, target loftlock.Resource) error {
-	dump, err := fs.client.GetRangeLocks(ctx, target)
+func (t *advisoryTable) checkLMDBUsers(ctx context.Context, target loftlock.Resource) error {
+	dump, err := t.fs.client.GetRangeLocks(ctx, target)
 	if slices.ContainsFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
-		return holder.Node != fs.client.Node() && holder.Range != nil && holder.Range.Start == lmdbUserByte.Start
+		return holder.Node != t.fs.client.Node() && holder.Range != nil && holder.Range.Start == lmdbUserByte.Start
 	}) {
 		return loftlock.ErrWouldBlock
 	}

@@ -26,30 +26,31 @@ const (
 // retainLockedInode follows the removal of a name of victim, which may be nil. If that was the last, it keeps the inode
 // allocated while its flock resource has a holder. A path lock has no open file, and would otherwise also lock the next
 // file that gets the number.
-func (fs *fileSystem) retainLockedInode(victim *node) {
+func (t *removalTracker) retainLockedInode(victim *node) {
+	fs := t.fs
 	var stat unix.Statx_t
 	if victim == nil || fs.source.isNFS || readStat(victim.descriptor, "", &stat) != nil || stat.Nlink > 0 ||
-		fs.countRetainedInodes() >= max(minRetainedInodeLimit, fs.maxDescriptorCount/2) {
+		t.countRetainedInodes() >= max(minRetainedInodeLimit, fs.nodes.maxDescriptorCount/2) {
 		return
 	}
-	target := fs.getResource(flockFamily, victim, loftlock.Write)
+	target := fs.locks.getResource(flockFamily, victim, loftlock.Write)
 	// A descriptor that outlasts the request would keep the space of an unlocked file from the caller's next write.
-	isDeferred := fs.monitor.hasAmpleSpace.Load() && stat.Blocks <= maxDeferredBlockCount && fs.countRetainedInodes() < maxDeferredInodeCount
-	if !isDeferred && fs.isKnownUnlocked(target) {
+	isDeferred := fs.monitor.hasAmpleSpace.Load() && stat.Blocks <= maxDeferredBlockCount && t.countRetainedInodes() < maxDeferredInodeCount
+	if !isDeferred && t.isKnownUnlocked(target) {
 		return
 	}
 	if descriptor, err := unix.FcntlInt(uintptr(victim.descriptor), unix.F_DUPFD_CLOEXEC, 0); err == nil {
-		fs.closeAfterUnlock(descriptor, target)
+		t.closeAfterUnlock(descriptor, target)
 	}
 }
 
 // isKnownUnlocked waits up to removalQueryTimeout for the holders of target.
-func (fs *fileSystem) isKnownUnlocked(target loftlock.Resource) bool {
-	ctx, cancel := context.WithTimeout(fs.lifetime, removalQueryTimeout)
+func (t *removalTracker) isKnownUnlocked(target loftlock.Resource) bool {
+	ctx, cancel := context.WithTimeout(t.fs.lifetime, removalQueryTimeout)
 	defer cancel()
 	isUnlocked := make(chan bool, 1)
 	go func() {
-		holders, err := fs.listHolders(ctx, target)
+		holders, err := t.fs.listHolders(ctx, target)
 		isUnlocked <- err == nil && len(holders) == 0
 	}()
 	select {
@@ -60,26 +61,27 @@ func (fs *fileSystem) isKnownUnlocked(target loftlock.Resource) bool {
 	}
 }
 
-func (fs *fileSystem) countRetainedInodes() int {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	return len(fs.retainedInodes)
+func (t *removalTracker) countRetainedInodes() int {
+	t.fs.mutex.Lock()
+	defer t.fs.mutex.Unlock()
+	return len(t.retainedInodes)
 }
 
 // closeAfterUnlock keeps descriptor in retainedInodes until target has no holder.
-func (fs *fileSystem) closeAfterUnlock(descriptor int, target loftlock.Resource) {
+func (t *removalTracker) closeAfterUnlock(descriptor int, target loftlock.Resource) {
+	fs := t.fs
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	fs.retainedInodes[descriptor] = target
+	t.retainedInodes[descriptor] = target
 	go func() {
 		for interval := time.Duration(0); sleepContext(fs.lifetime, interval) == nil; {
 			if holders, _ := fs.listHolders(fs.lifetime, target); len(holders) == 0 { // It fails if the mount stops.
 				break
 			}
-			interval = min(max(2*interval, minRetentionInterval), max(maxRetentionInterval, time.Duration(fs.countRetainedInodes())*retentionQueryInterval))
+			interval = min(max(2*interval, minRetentionInterval), max(maxRetentionInterval, time.Duration(t.countRetainedInodes())*retentionQueryInterval))
 		}
 		fs.mutex.Lock()
-		delete(fs.retainedInodes, descriptor)
+		delete(t.retainedInodes, descriptor)
 		fs.mutex.Unlock()
 		closeDescriptor(descriptor)
 	}()

@@ -90,15 +90,16 @@ func TestRemovalOfUnlockedFileKeepsNoDescriptor(t *testing.T) {
 	f := &fixture{TB: t, cluster: clustertest.Start(t, localcluster.Options{NodeCount: 1}), source: t.TempDir()}
 	fs := &fileSystem{
 		lifetime: t.Context(), client: clustertest.Dial(t, f.cluster, 1), daemon: newDaemonLink(""),
-		retainedInodes: map[int]loftlock.Resource{},
+		removals: removalTracker{retainedInodes: map[int]loftlock.Resource{}},
 	}
+	fs.connectComponents()
 	self := &mountProcess{command: &exec.Cmd{Process: &os.Process{Pid: os.Getpid()}}}
 	for index := range 50 {
 		name := fmt.Sprint(index)
 		file := f.openFile(filepath.Join(f.source, name), os.O_CREATE)
 		f.check(os.Remove(file.Name()))
 		start := time.Now()
-		fs.retainLockedInode(&node{descriptor: int(file.Fd())})
+		fs.removals.retainLockedInode(&node{descriptor: int(file.Fd())})
 		isAnswered := time.Since(start) < removalQueryTimeout
 		if f.check(file.Close()); isAnswered && f.hasRemovedFileOpen(self, name) {
 			t.Fatalf("file %d is still allocated after its removal", index)

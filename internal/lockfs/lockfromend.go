@@ -14,7 +14,8 @@ import (
 
 // resolveLockRange returns the bytes of the lock request in. The kernel resolves SEEK_END with its own size, which is
 // outdated while another node resizes the file. So such a range is computed again from the call's argument.
-func (fs *fileSystem) resolveLockRange(in *fuse.LkIn) loftlock.Range {
+func (t *advisoryTable) resolveLockRange(in *fuse.LkIn) loftlock.Range {
+	fs := t.fs
 	requested, target := loftlock.Range{Start: in.Lk.Start, Last: in.Lk.End}, fs.getHandle(in.Fh).node
 	fs.mutex.Lock()
 	isShared := target.sizeBarrier.unsubscribe != nil || target.cache.conflictDeadlines[writeSlot] != 0

@@ -42,8 +42,14 @@ const (
 	upgradeFamily  = "upgrade"
 )
 
-func (fs *fileSystem) getResource(family string, target *node, kind loftlock.Kind) loftlock.Resource {
-	return loftlock.Resource{Lockspace: fs.lockspace, Name: family + "/" + strconv.FormatUint(target.inode, 10),
+// ioLocks pins the cached locks that cover a request, and starts their revocations.
+type ioLocks struct {
+	fs    *fileSystem
+	cache *lockcache.Cache
+}
+
+func (l *ioLocks) getResource(family string, target *node, kind loftlock.Kind) loftlock.Resource {
+	return loftlock.Resource{Lockspace: l.fs.lockspace, Name: family + "/" + strconv.FormatUint(target.inode, 10),
 		Kind: kind}
 }
 
@@ -54,7 +60,7 @@ type lockKey struct {
 }
 
 // getLock returns the cache entry of key, which it creates on first use.
-func (fs *fileSystem) getLock(key lockKey) *lockcache.Entry {
+func (l *ioLocks) getLock(key lockKey) *lockcache.Entry {
 	pointer := &key.node.locks[key.slot]
 	if entry := pointer.Load(); entry != nil {
 		return entry
@@ -65,7 +71,7 @@ func (fs *fileSystem) getLock(key lockKey) *lockcache.Entry {
 	}
 	kind := [slotCount]loftlock.Kind{loftlock.Meta, loftlock.Write, loftlock.Open, loftlock.Open,
 		loftlock.Meta, loftlock.Open}[key.slot]
-	pointer.CompareAndSwap(nil, fs.locks.NewEntry(fs.getResource(family, key.node, kind), key))
+	pointer.CompareAndSwap(nil, l.cache.NewEntry(l.getResource(family, key.node, kind), key))
 	return pointer.Load()
 }
 
@@ -126,8 +132,8 @@ func (p pinSet) unpinAll() {
 }
 
 // withLocks runs operation while claims are pinned and the node is not suspended.
-func (fs *fileSystem) withLocks(from caller, operation func() error, claims ...claim) error {
-	pins, err := fs.pinLocks(from, claims...)
+func (l *ioLocks) withLocks(from caller, operation func() error, claims ...claim) error {
+	pins, err := l.pinLocks(from, claims...)
 	if err != nil {
 		return err
 	}
@@ -136,11 +142,11 @@ func (fs *fileSystem) withLocks(from caller, operation func() error, claims ...c
 }
 
 // pinLocks sorts claims into lock order and pins them all, or none. Claims on the same lock must be equal.
-func (fs *fileSystem) pinLocks(from caller, claims ...claim) (pins pinSet, err error) {
+func (l *ioLocks) pinLocks(from caller, claims ...claim) (pins pinSet, err error) {
 	isChange := slices.ContainsFunc(claims, func(required claim) bool {
 		return required.mode == loftlock.EX || required.slot == metaSlot && required.mode == loftlock.CW
 	})
-	if isChange && fs.hasLostLock(from.threadID) {
+	if isChange && l.fs.lostLocks.hasLostLock(from.threadID) {
 		return nil, errLocksUnavailable
 	}
 	slices.SortFunc(claims, compareClaims)
@@ -153,11 +159,11 @@ func (fs *fileSystem) pinLocks(from caller, claims ...claim) (pins pinSet, err e
 		if index > 0 && next == claims[index-1] {
 			continue
 		}
-		pin, isPinned := fs.tryPin(next)
+		pin, isPinned := l.tryPin(next)
 		if !isPinned {
-			fs.requestLocks(claims[index:], (*lockcache.Entry).Request)
-			ctx, cancel := from.newContext(fs.lifetime, false)
-			pin, err = fs.waitForPin(ctx, next)
+			l.requestLocks(claims[index:], (*lockcache.Entry).Request)
+			ctx, cancel := from.newContext(l.fs.lifetime, false)
+			pin, err = l.waitForPin(ctx, next)
 			cancel()
 		}
 		if err != nil {
@@ -170,9 +176,9 @@ func (fs *fileSystem) pinLocks(from caller, claims ...claim) (pins pinSet, err e
 }
 
 // tryPinLocks pins all of claims without waiting for the cluster, or none.
-func (fs *fileSystem) tryPinLocks(claims ...claim) (pins pinSet, isPinned bool) {
+func (l *ioLocks) tryPinLocks(claims ...claim) (pins pinSet, isPinned bool) {
 	for _, required := range claims {
-		pin, isPinned := fs.tryPin(required)
+		pin, isPinned := l.tryPin(required)
 		if !isPinned {
 			pins.unpinAll()
 			return nil, false
@@ -182,26 +188,27 @@ func (fs *fileSystem) tryPinLocks(claims ...claim) (pins pinSet, isPinned bool) 
 	return pins, true
 }
 
-func (fs *fileSystem) tryPin(required claim) (pin lockcache.Pin, isPinned bool) {
-	pin, isPinned = fs.getLock(required.lockKey).PinCachedWithPriority(required.mode, required.priority)
-	return pin, isPinned && fs.validatePin(pin, required) == nil
+func (l *ioLocks) tryPin(required claim) (pin lockcache.Pin, isPinned bool) {
+	pin, isPinned = l.getLock(required.lockKey).PinCachedWithPriority(required.mode, required.priority)
+	return pin, isPinned && l.validatePin(pin, required) == nil
 }
 
-func (fs *fileSystem) waitForPin(ctx context.Context, required claim) (lockcache.Pin, error) {
-	pin, err := fs.waitForGrant(ctx, required)
+func (l *ioLocks) waitForPin(ctx context.Context, required claim) (lockcache.Pin, error) {
+	pin, err := l.waitForGrant(ctx, required)
 	if err != nil {
 		return pin, err
 	}
-	return pin, fs.validatePin(pin, required)
+	return pin, l.validatePin(pin, required)
 }
 
 // waitForGrant returns a pin that the caller must validate before it uses the source.
-func (fs *fileSystem) waitForGrant(ctx context.Context, required claim) (lockcache.Pin, error) {
+func (l *ioLocks) waitForGrant(ctx context.Context, required claim) (lockcache.Pin, error) {
+	fs := l.fs
 	if required.priority == lockcache.PriorityWriteback && fs.lifetime.Err() != nil {
 		ctx = context.WithoutCancel(ctx) // A mount that stops still writes its dirty pages.
 	}
 	start := time.Now()
-	pin, err := fs.getLock(required.lockKey).PinWithPriority(ctx, required.mode, required.priority)
+	pin, err := l.getLock(required.lockKey).PinWithPriority(ctx, required.mode, required.priority)
 	fs.counters.lockWaitCount.Add(1)
 	fs.counters.lockWaitTime.Add(int64(time.Since(start)))
 	if err != nil {
@@ -211,11 +218,11 @@ func (fs *fileSystem) waitForGrant(ctx context.Context, required claim) (lockcac
 }
 
 // validatePin prepares the source for an operation under pin. After an error it has ended pin.
-func (fs *fileSystem) validatePin(pin lockcache.Pin, required claim) (err error) {
-	if required.priority != lockcache.PriorityWriteback && fs.lifetime.Err() != nil {
+func (l *ioLocks) validatePin(pin lockcache.Pin, required claim) (err error) {
+	if required.priority != lockcache.PriorityWriteback && l.fs.lifetime.Err() != nil {
 		err = errLocksUnavailable
 	} else {
-		err = fs.revalidateSource(required, pin.Sequence())
+		err = l.fs.revalidateSource(required, pin.Sequence())
 	}
 	if err != nil {
 		pin.Unpin()
@@ -224,11 +231,11 @@ func (fs *fileSystem) validatePin(pin lockcache.Pin, required claim) (err error)
 }
 
 // requestLocks sends the missing requests of claims in one write. It pins nothing, so their order is free.
-func (fs *fileSystem) requestLocks(claims []claim, request func(*lockcache.Entry, loftlock.Mode)) {
-	fs.client.BeginBatch()
-	defer fs.client.EndBatch()
+func (l *ioLocks) requestLocks(claims []claim, request func(*lockcache.Entry, loftlock.Mode)) {
+	l.fs.client.BeginBatch()
+	defer l.fs.client.EndBatch()
 	for _, required := range claims {
-		request(fs.getLock(required.lockKey), required.mode)
+		request(l.getLock(required.lockKey), required.mode)
 	}
 }
 
@@ -242,7 +249,8 @@ func (n *node) revokeLocks() {
 }
 
 // handleRevocation runs before each release, and ends what the kernel and the source cache under the lock.
-func (fs *fileSystem) handleRevocation(entry *lockcache.Entry, reason lockcache.Reason) {
+func (l *ioLocks) handleRevocation(entry *lockcache.Entry, reason lockcache.Reason) {
+	fs := l.fs
 	key, _ := entry.Data().(lockKey)
 	isConflict := reason == lockcache.ReasonBlocking || reason == lockcache.ReasonTryLock ||
 		reason == lockcache.ReasonUpgrade
@@ -252,11 +260,11 @@ func (fs *fileSystem) handleRevocation(entry *lockcache.Entry, reason lockcache.
 		key.node.cache.recordConflict(key.slot)
 		fs.mutex.Unlock()
 		if key.slot == nameSlot || key.slot == metaSlot {
-			fs.prepareRemoteRemoval(key.node)
+			fs.removals.prepareRemoteRemoval(key.node)
 		}
 	}
 	if key.slot == nameSlot || key.slot == metaSlot && !key.node.isDirectory() {
-		fs.pathChecks.invalidate(key.node)
+		fs.pathHolders.checks.invalidate(key.node)
 	}
 	switch key.slot {
 	case nameSlot:
@@ -264,11 +272,11 @@ func (fs *fileSystem) handleRevocation(entry *lockcache.Entry, reason lockcache.
 	case writeSlot, metaSlot:
 		fs.endTrust(key.node)
 		if key.slot == writeSlot {
-			fs.releaseData(key.node)
+			fs.pages.releaseData(key.node)
 		} else if key.node.isDirectory() {
 			fs.discardMissingNames(key.node)
 		}
 		key.node.names.lastChange.Load().prepareRelease()
-		fs.invalidateAttributes(key)
+		fs.notifier.invalidateAttributes(key)
 	}
 }

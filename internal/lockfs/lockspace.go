@@ -64,7 +64,7 @@ func (fs *fileSystem) claimLockspace(ctx context.Context) error {
 }
 
 func (fs *fileSystem) declareLockspace(ctx context.Context) (checked []declaration, err error) {
-	held, checked, err := fs.source.listDeclarations(fs.lockspace, fs.usesPassthrough())
+	held, checked, err := fs.source.listDeclarations(fs.lockspace, fs.passthrough.usesPassthrough())
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ func TestDeclarationIsNotJudgedByADumpOfADemotedMaster(t *testing.T) {
 	t.Parallel()
 	const incomplete, held, free = `{"master_node": 2, "demoted_node": 2, "omitted_count": 1}`, `{"granted": [{"node": 3}]}`, `{}`
 	for expectsMismatch, dumps := range map[bool][]string{false: {held, incomplete, held}, true: {incomplete, held, free}} {
-		daemon, fs := fakedaemon.Listen(t), &fileSystem{}
+		daemon, fs := fakedaemon.Listen(t), new(fileSystem).connectComponents()
 		fs.daemon = &daemonLink{querySlots: make(chan struct{}, 1)}
 		result := startOperation(func() (err error) {
 			if fs.client, err = loftlock.Dial(t.Context(), daemon.SocketPath); err != nil {

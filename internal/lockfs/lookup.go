@@ -39,7 +39,7 @@ type lookup struct {
 func (fs *fileSystem) Lookup(
 	cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut,
 ) fuse.Status {
-	if name == expiryProbeName && fs.isOwnRequest(header.Pid) {
+	if name == expiryProbeName && fs.sizes.isOwnRequest(header.Pid) {
 		out.SetEntryTimeout(expiryProbeTimeout)
 		return fuse.OK
 	}
@@ -82,10 +82,10 @@ func (l *lookup) pinParent() (pins pinSet, isCreation bool, err error) {
 	}
 	required, isCreation := claimRestartedCreation(l.parent), l.isRestartedCreation()
 	if !isCreation {
-		required = fs.claimDirectory(l.parent, names.Read)
+		required = fs.locks.claimDirectory(l.parent, names.Read)
 	}
 	if isListed && !isCreation {
-		pins, isPinned := fs.tryPinLocks(required)
+		pins, isPinned := fs.locks.tryPinLocks(required)
 		l.isShared = required.isShared() || !isPinned
 		if !isPinned {
 			err = fs.waitUntilActive(l.from)
@@ -93,7 +93,7 @@ func (l *lookup) pinParent() (pins pinSet, isCreation bool, err error) {
 		return pins, false, err
 	}
 	l.isShared = required.isShared()
-	pins, err = fs.pinLocks(l.from, required)
+	pins, err = fs.locks.pinLocks(l.from, required)
 	return pins, isCreation, err
 }
 
@@ -112,15 +112,15 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 		return unix.ENOENT
 	}
 	var stat unix.Statx_t
-	if result.child, err = fs.findChild(l.parent, l.name, &stat); err != nil {
+	if result.child, err = fs.nodes.findChild(l.parent, l.name, &stat); err != nil {
 		l.isMissing = errors.Is(err, unix.ENOENT)
 		return err
 	}
 	child := result.child
-	defer fs.dropReference(child)
+	defer fs.nodes.dropReference(child)
 	if l.wasStale && fs.source.isNFS && !child.isDirectory() {
 		// The kernel will not restart the call again, so the file must outlast its removal by another node.
-		pins, err := fs.pinLocks(l.from, claimOpen(child, false))
+		pins, err := fs.locks.pinLocks(l.from, claimOpen(child, false))
 		if err != nil {
 			return err
 		}
@@ -135,7 +135,7 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 	} else if result.isAlias {
 		return fs.reportAlias(child, out)
 	}
-	if !l.isShared && fs.isUncached(child) && !fs.moves.isOwnThread(l.from.threadID) {
+	if !l.isShared && fs.scans.isUncached(child) && !fs.moves.isOwnThread(l.from.threadID) {
 		fs.scans.observeLookup(l.entryName, child, l.header.Caller)
 	}
 	isWatched := fs.moves.watchDirectory(child, l.header.Caller)
@@ -149,9 +149,9 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 		_ = readCurrentStat(child.descriptor, &stat) // The owner may be new. reportEntry reports a failure.
 	}
 	child.cache.readers.observeRequest(l.from)
-	pins, isLocked := fs.tryPinLocks(claimAttributes(child)...)
+	pins, isLocked := fs.locks.tryPinLocks(claimAttributes(child)...)
 	defer pins.unpinAll()
-	if err := fs.reportEntry(l.entryName, child, isLocked && !fs.needsSizeUpgrade(child), out); err != nil {
+	if err := fs.reportEntry(l.entryName, child, isLocked && !fs.sizes.needsSizeUpgrade(child), out); err != nil {
 		return err
 	}
 	fs.delayEntryReply(l.from, child, out)
@@ -207,10 +207,10 @@ func (l *lookup) needsAlias(child *node, linkCount uint32) (bool, error) {
 // hasLostPreviousName reports whether the thread's previous lookup has found child under a name that it no longer has.
 func (l *lookup) hasLostPreviousName(child *node) bool {
 	previous := l.lastLookup
-	if previous.child != child || l.fs.referenceWithDescriptor(previous.parent, 0) != nil {
+	if previous.child != child || l.fs.nodes.referenceWithDescriptor(previous.parent, 0) != nil {
 		return false
 	}
-	defer l.fs.dropReference(previous.parent)
+	defer l.fs.nodes.dropReference(previous.parent)
 	var stat unix.Statx_t
 	err := readStat(previous.parent.descriptor, previous.name, &stat)
 	return errors.Is(err, unix.ENOENT) || err == nil && stat.Ino != child.inode

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -95,10 +96,20 @@ func getLostLockLocation(mountpoint string) (directory, prefix string) {
 	return directory, fmt.Sprintf("loftlock-lost-locks-%x-", sha256.Sum256([]byte(mountpoint)))
 }
 
+// lostLockTable knows the processes whose advisory locks have ended with an earlier mount.
+type lostLockTable struct {
+	fs *fileSystem
+	// records has those that earlier mounts have left.
+	records atomic.Pointer[[]lostLocks]
+	// refusedHolders has the process IDs that hasLostLock has reported.
+	refusedHolders sync.Map
+}
+
 // openLockRecords loads the records of the mountpoint, and creates that of this mount. It must run before the mount, which
 // may get the device number of a record that has no holder.
-func (fs *fileSystem) openLockRecords(incarnation uint64) (err error) {
-	fs.lostLocks.Store(new(loadLostLocks(fs.mountpoint, incarnation, fs.mountDevice)))
+func (t *lostLockTable) openLockRecords(incarnation uint64) (err error) {
+	fs := t.fs
+	t.records.Store(new(loadLostLocks(fs.mountpoint, incarnation, fs.mountDevice)))
 	if fs.advisory.record.file, err = os.CreateTemp(getLostLockLocation(fs.mountpoint)); err != nil {
 		return err
 	}
@@ -126,7 +137,8 @@ func (r *lockRecord) mapNumber() (mountlink.ChangeRecord, *atomic.Int64, error) 
 	return mountlink.MapChangeRecord(r.file, int64(index)*recordNumberBytes)
 }
 
-func (fs *fileSystem) queryIncarnation(ctx context.Context) (uint64, error) {
+func (t *lostLockTable) queryIncarnation(ctx context.Context) (uint64, error) {
+	fs := t.fs
 	var status loftlock.NodeStatus
 	err := fs.runQuery(ctx, func() (err error) {
 		status, err = fs.client.GetNodeStatus(ctx)
@@ -139,9 +151,10 @@ func (fs *fileSystem) queryIncarnation(ctx context.Context) (uint64, error) {
 }
 
 // recordIncarnations assigns the record to each daemon that has adopted the locks.
-func (fs *fileSystem) recordIncarnations() {
+func (t *lostLockTable) recordIncarnations() {
+	fs := t.fs
 	for range fs.daemon.resumed {
-		if incarnation, err := fs.queryIncarnation(context.WithoutCancel(fs.lifetime)); err == nil {
+		if incarnation, err := t.queryIncarnation(context.WithoutCancel(fs.lifetime)); err == nil {
 			_ = fs.advisory.record.writeNumber(incarnationIndex, incarnation) // An old one can only cause a refusal.
 		}
 	}
@@ -202,25 +215,25 @@ func removeUnheldRecords(records []lostLocks) (held []lostLocks) {
 }
 
 // expireLostLocks drops each record when its last holder has closed the files.
-func (fs *fileSystem) expireLostLocks() {
-	for len(*fs.lostLocks.Load()) > 0 && sleepContext(fs.lifetime, lostLockPollInterval) == nil {
-		fs.lostLocks.Store(new(removeUnheldRecords(*fs.lostLocks.Load())))
+func (t *lostLockTable) expireLostLocks() {
+	for len(*t.records.Load()) > 0 && sleepContext(t.fs.lifetime, lostLockPollInterval) == nil {
+		t.records.Store(new(removeUnheldRecords(*t.records.Load())))
 	}
 }
 
 // isRefusedOpen reports whether request opens a file for writing, for a process that has lost a lock. A store through a
 // mapping of that file would send no request that could be refused.
-func (fs *fileSystem) isRefusedOpen(request fusedev.Request) bool {
-	return request.IsWritableOpen() && fs.hasLostLock(request.GetCaller().Pid)
+func (t *lostLockTable) isRefusedOpen(request fusedev.Request) bool {
+	return request.IsWritableOpen() && t.hasLostLock(request.GetCaller().Pid)
 }
 
 // hasLostLock reports whether the thread or an ancestor has a file open whose lock is lost.
-func (fs *fileSystem) hasLostLock(threadID uint32) bool {
-	for _, record := range *fs.lostLocks.Load() {
+func (t *lostLockTable) hasLostLock(threadID uint32) bool {
+	for _, record := range *t.records.Load() {
 		for pid := int(threadID); pid > 0; {
 			if slices.ContainsFunc(record.inodes, fusedev.FindProcessFiles(record.device, pid)) {
-				if _, wasReported := fs.refusedHolders.LoadOrStore(pid, true); !wasReported {
-					fs.warn(fmt.Sprintf("process %d has a file open whose advisory lock an earlier mount has lost: "+
+				if _, wasReported := t.refusedHolders.LoadOrStore(pid, true); !wasReported {
+					t.fs.warn(fmt.Sprintf("process %d has a file open whose advisory lock an earlier mount has lost: "+
 						"changes by it and its descendants fail until it closes the file", pid))
 				}
 				return true

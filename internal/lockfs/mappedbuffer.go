@@ -33,32 +33,33 @@ type fileMapping struct {
 
 // markMappable notes that the kernel has pages of target, which a handle may permit to map for writing. It needs the
 // mutex.
-func (fs *fileSystem) markMappable(target *node) {
+func (c *pageCache) markMappable(target *node) {
 	if target.cache.hasPages && target.cache.readWriteCount > 0 {
-		if fs.mappableNodes == nil {
-			fs.mappableNodes = map[uint64]*node{}
+		if c.mappableNodes == nil {
+			c.mappableNodes = map[uint64]*node{}
 		}
-		fs.mappableNodes[target.inode] = target
+		c.mappableNodes[target.inode] = target
 	}
 }
 
 // storeReadData writes data, which from has read at offset in input, to the files whose mappings are its buffers. The
 // caller has no pin.
-func (fs *fileSystem) storeReadData(from caller, call threadCall, input *node, data []byte, offset int64) error {
+func (c *pageCache) storeReadData(from caller, call threadCall, input *node, data []byte, offset int64) error {
+	fs := c.fs
 	fs.mutex.Lock()
-	mayBeMapped := len(fs.mappableNodes) > 0
+	mayBeMapped := len(c.mappableNodes) > 0
 	fs.mutex.Unlock()
-	otherDevices := fs.otherMounts.listDevices(fs.mountDevice)
+	otherDevices := c.otherMounts.listDevices(fs.mountDevice)
 	if !mayBeMapped && len(otherDevices) == 0 || len(data) == 0 {
 		return nil
 	}
-	reads, requested := fs.listTransfers(from.threadID, input, false), byteRange{offset, offset + int64(len(data))}
+	reads, requested := fs.writeCalls.listTransfers(from.threadID, input, false), byteRange{offset, offset + int64(len(data))}
 	if len(reads) == 0 && isRingCaller(from.threadID) {
 		devices := otherDevices
-		if !fs.usesPassthrough() {
+		if !fs.passthrough.usesPassthrough() {
 			devices = append(slices.Clip(devices), fs.mountDevice)
 		}
-		return fs.checkRingRead(call, input, requested, devices)
+		return c.checkRingRead(call, input, requested, devices)
 	}
 	var parts []bufferPart
 	for _, read := range reads {
@@ -76,7 +77,7 @@ func (fs *fileSystem) storeReadData(from caller, call threadCall, input *node, d
 			storedData := data[part.dataIndex+stored.start-part.addresses.start:][:stored.end-stored.start]
 			var err error
 			if mapping.device == fs.mountDevice {
-				err = fs.storeData(from, mapping.inode, storedData, mapping.offset+stored.start-mapping.addresses.start)
+				err = c.storeData(from, mapping.inode, storedData, mapping.offset+stored.start-mapping.addresses.start)
 			} else if slices.Contains(otherDevices, mapping.device) {
 				err = storeInCaller(from.threadID, stored.start, storedData)
 			}
@@ -90,7 +91,7 @@ func (fs *fileSystem) storeReadData(from caller, call threadCall, input *node, d
 
 // checkRingRead fails a read of requested through io_uring if its buffer may be a mapping of a file on devices. The entry may
 // be a finished one, so a store to its buffer could overwrite newer data.
-func (fs *fileSystem) checkRingRead(call threadCall, input *node, requested byteRange, devices []uint64) error {
+func (c *pageCache) checkRingRead(call threadCall, input *node, requested byteRange, devices []uint64) error {
 	threadID := call.request.ThreadID
 	mappings := listWritableMappings(threadID)
 	isMapped := func(part bufferPart) bool {
@@ -102,10 +103,10 @@ func (fs *fileSystem) checkRingRead(call threadCall, input *node, requested byte
 		return nil
 	}
 	var parts []bufferPart
-	for _, read := range fs.listRingTransfers(threadID, mappings, input, false, requested.start) {
+	for _, read := range c.fs.writeCalls.listRingTransfers(threadID, mappings, input, false, requested.start) {
 		parts = append(parts, findBuffers(read, threadID, requested)...)
 	}
-	if slices.ContainsFunc(parts, isMapped) || len(parts) == 0 && !fs.retainMappedPages(call, mappings) {
+	if slices.ContainsFunc(parts, isMapped) || len(parts) == 0 && !c.retainMappedPages(call, mappings) {
 		return unix.EFAULT
 	}
 	return nil
@@ -114,7 +115,8 @@ func (fs *fileSystem) checkRingRead(call threadCall, input *node, requested byte
 // retainMappedPages is for a direct read whose buffer is unknown. It pins the write locks of the mapped files until the
 // reply, and reports false if an invalidation may have detached the buffer already. The kernel makes each page of a buffer
 // dirty, so that would have written pages back.
-func (fs *fileSystem) retainMappedPages(read threadCall, mappings []fileMapping) (areRetained bool) {
+func (c *pageCache) retainMappedPages(read threadCall, mappings []fileMapping) (areRetained bool) {
+	fs := c.fs
 	var pins pinSet
 	defer func() {
 		replies := fs.server.ListUnanswered(func(request fusedev.Summary) bool { return request == read.request })
@@ -131,7 +133,7 @@ func (fs *fileSystem) retainMappedPages(read threadCall, mappings []fileMapping)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	for _, mapping := range mappings {
-		target := fs.mappableNodes[mapping.inode]
+		target := c.mappableNodes[mapping.inode]
 		if target == nil || mapping.device != fs.mountDevice || target.isWALIndex() {
 			continue
 		}
@@ -139,7 +141,7 @@ func (fs *fileSystem) retainMappedPages(read threadCall, mappings []fileMapping)
 			return false
 		}
 		if target.cache.hasPages {
-			pin, isPinned := fs.getLock(lockKey{target, writeSlot}).PinCached(loftlock.PR)
+			pin, isPinned := fs.locks.getLock(lockKey{target, writeSlot}).PinCached(loftlock.PR)
 			if !isPinned {
 				return false
 			}
@@ -151,7 +153,7 @@ func (fs *fileSystem) retainMappedPages(read threadCall, mappings []fileMapping)
 
 // checkPageRead fails a read into the page cache of opened if its thread is pinning a mapping of that file as the buffer
 // of a direct read from another file system. The mount would not learn when that has filled the pages.
-func (fs *fileSystem) checkPageRead(from caller, opened *handle) error {
+func (c *pageCache) checkPageRead(from caller, opened *handle) error {
 	if opened.accessMode != unix.O_RDWR {
 		return nil
 	}
@@ -162,24 +164,24 @@ func (fs *fileSystem) checkPageRead(from caller, opened *handle) error {
 	}
 	// A later read may be a readahead, for which its thread does not wait.
 	if isFirst := !opened.hasReadPages.Load(); !isSleeping() && isFirst {
-		fs.waitForCall(newThreadCall(from, fusedev.OpcodeRead, target), 0, isSleeping)
+		c.fs.writeCalls.waitForCall(newThreadCall(from, fusedev.OpcodeRead, target), 0, isSleeping)
 		isSleeping()
 	}
 	number, arguments, isKnown := callerinfo.ParseCallArguments(content)
 	call, isTransfer := callerinfo.FindTransferCall(number)
 	hasMappedBuffer := func() bool {
 		return slices.ContainsFunc(callerinfo.DecodeTransfers(threadID, number, arguments, isKnown), func(read callerinfo.Transfer) bool {
-			if read.IsWrite || !fs.isForeignDirectFile(threadID, read.Descriptor) {
+			if read.IsWrite || !c.isForeignDirectFile(threadID, read.Descriptor) {
 				return false
 			}
 			buffers := listBuffers(read, threadID)
 			return slices.ContainsFunc(listWritableMappings(threadID), func(mapping fileMapping) bool {
-				return mapping.device == fs.mountDevice && mapping.inode == target.inode && slices.ContainsFunc(buffers, mapping.addresses.overlaps)
+				return mapping.device == c.fs.mountDevice && mapping.inode == target.inode && slices.ContainsFunc(buffers, mapping.addresses.overlaps)
 			})
 		})
 	}
 	// A refused fault is repeated, and its memory may then be unreadable.
-	if isKnown && isTransfer && !call.IsWrite && (call.IsBatch || fs.isForeignDirectFile(threadID, int32(arguments[0]))) &&
+	if isKnown && isTransfer && !call.IsWrite && (call.IsBatch || c.isForeignDirectFile(threadID, int32(arguments[0]))) &&
 		inspectFaultingProcess(hasMappedBuffer, !call.IsBatch || opened.refusedThreadID.Load() == threadID) {
 		opened.refusedThreadID.Store(threadID)
 		return unix.EFAULT
@@ -205,7 +207,7 @@ func inspectFaultingProcess(inspect func() bool, fallback bool) bool {
 }
 
 // isForeignDirectFile reports whether the thread's descriptor has O_DIRECT, and is not on a Loftlock mount.
-func (fs *fileSystem) isForeignDirectFile(threadID uint32, descriptor int32) bool {
+func (c *pageCache) isForeignDirectFile(threadID uint32, descriptor int32) bool {
 	flags, _ := callerinfo.ReadNumber(threadID, fmt.Sprint("fdinfo/", descriptor), "flags", 8)
 	var stat unix.Statx_t
 	if flags&unix.O_DIRECT == 0 ||
@@ -213,7 +215,7 @@ func (fs *fileSystem) isForeignDirectFile(threadID uint32, descriptor int32) boo
 		return false
 	}
 	device := unix.Mkdev(stat.Dev_major, stat.Dev_minor)
-	return device != fs.mountDevice && !slices.Contains(fs.otherMounts.listDevices(fs.mountDevice), device)
+	return device != c.fs.mountDevice && !slices.Contains(c.otherMounts.listDevices(c.fs.mountDevice), device)
 }
 
 // isAnonymousMemory spares most reads the list of all mappings. It reports false if it cannot tell.
@@ -253,20 +255,21 @@ func listWritableMappings(threadID uint32) (mappings []fileMapping) {
 
 // storeData has the effect of stores of data to a mapping of inode at offset. It drops their pages, so the reply fills
 // pages that belong to no file.
-func (fs *fileSystem) storeData(from caller, inode uint64, data []byte, offset int64) error {
-	target, descriptor, err := fs.referenceMappedFile(inode)
+func (c *pageCache) storeData(from caller, inode uint64, data []byte, offset int64) error {
+	fs := c.fs
+	target, descriptor, err := c.referenceMappedFile(inode)
 	if target == nil {
 		return err
 	}
-	defer fs.dropReference(target)
+	defer fs.nodes.dropReference(target)
 	defer closeDescriptor(descriptor)
 	pin, err := fs.pinLock(from, claimData(target, loftlock.EX))
 	if err != nil {
 		return err
 	}
 	defer pin.Unpin()
-	defer fs.invalidateInode(target, attributesOnly, 0)
-	return fs.withoutPages(target, byteRange{offset, offset + int64(len(data))}, byteRange{}, func() error {
+	defer fs.notifier.invalidateInode(target, attributesOnly, 0)
+	return c.withoutPages(target, byteRange{offset, offset + int64(len(data))}, byteRange{}, func() error {
 		if err := fs.waitUntilActive(from); err != nil {
 			return err
 		}
@@ -278,16 +281,17 @@ func (fs *fileSystem) storeData(from caller, inode uint64, data []byte, offset i
 
 // referenceMappedFile returns a reference to the node of inode and a new writable descriptor, or nil if it has been
 // closed.
-func (fs *fileSystem) referenceMappedFile(inode uint64) (target *node, descriptor int, err error) {
+func (c *pageCache) referenceMappedFile(inode uint64) (target *node, descriptor int, err error) {
+	fs := c.fs
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	target = fs.mappableNodes[inode]
+	target = c.mappableNodes[inode]
 	for _, opened := range fs.handles {
 		if opened.node == target && opened.accessMode == unix.O_RDWR {
 			if descriptor, err = unix.FcntlInt(uintptr(opened.descriptor), unix.F_DUPFD_CLOEXEC, 0); err != nil {
 				break
 			}
-			fs.addReference(target)
+			fs.nodes.addReference(target)
 			return target, descriptor, nil
 		}
 	}

@@ -50,7 +50,7 @@ var expiryProbeName = strings.Repeat("\x02", unix.NAME_MAX+1)
 func (c *missingNameCache) probeExpiry() {
 	fs := c.fs
 	call := startBackgroundCall(func() {
-		fs.runOwnRequests(nil, func() {
+		fs.sizes.runOwnRequests(nil, func() {
 			_ = readCachedStat(unix.AT_FDCWD, path.Join(fs.mountpoint, expiryProbeName), new(unix.Statx_t)) // It always fails.
 			c.canExpire.Store(fs.entries.canExpire.Load() && fs.kernel.ExpireEntry(fs.root.id, expiryProbeName) == nil)
 		})
@@ -80,12 +80,12 @@ func (c *missingNameCache) cacheName(header *fuse.InHeader, name entryName, out 
 	if !isCacheable || mayCreateName(header.Pid) {
 		return false
 	}
-	pin, isPinned := fs.tryPin(claimMeta(directory, loftlock.PR)) // It fails during a revocation.
+	pin, isPinned := fs.locks.tryPin(claimMeta(directory, loftlock.PR)) // It fails during a revocation.
 	if !isPinned {
 		return false
 	}
 	defer pin.Unpin()
-	timeout := fs.getCacheTimeout(missingNameTimeout)
+	timeout := fs.notifier.getCacheTimeout(missingNameTimeout)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if !c.hasRoom(directory) {
@@ -169,7 +169,7 @@ func (c *missingNameCache) flushNames(directory *node, record *missingNames) {
 	fs := c.fs
 	ctx, cancel := context.WithCancel(fs.lifetime)
 	defer cancel()
-	go fs.runBlockingCall(func() {
+	go fs.notifier.runBlockingCall(func() {
 		for name := range record.names {
 			if err := fs.kernel.ExpireEntry(directory.id, name); err != nil && !errors.Is(err, unix.ENOENT) || ctx.Err() != nil {
 				return
@@ -198,6 +198,6 @@ func (c *missingNameCache) waitForFlush(from caller, target *node) (hasWaited bo
 // discardMissingNames is for a change of directory that the kernel does not apply to its own inode.
 func (fs *fileSystem) discardMissingNames(directory *node) {
 	if fs.missing.startFlush(directory) {
-		fs.invalidateInode(directory, attributesOnly, 0)
+		fs.notifier.invalidateInode(directory, attributesOnly, 0)
 	}
 }

@@ -48,7 +48,7 @@ func (t *moveTracker) getPath(ancestor, target *node) (relativePath string, isKn
 }
 
 func (t *moveTracker) getBarrier(directory *node) barrier {
-	return barrier{t.fs.client, t.fs.getResource(locationFamily, directory, loftlock.Open), &t.fs.gate}
+	return barrier{t.fs.client, t.fs.locks.getResource(locationFamily, directory, loftlock.Open), &t.fs.gate}
 }
 
 // watchDirectory returns a channel that is closed once later changes of the location of target will be noticed.
@@ -103,14 +103,14 @@ func (t *moveTracker) followDirectory(ctx context.Context, directory *node) {
 	}
 	if directory == t.fs.root {
 		// After a failure the kernel keeps the old owner until the next access.
-		t.fs.runBlockingCall(func() { _ = readStat(unix.AT_FDCWD, t.mountpoint, new(unix.Statx_t)) })
+		t.fs.notifier.runBlockingCall(func() { _ = readStat(unix.AT_FDCWD, t.mountpoint, new(unix.Statx_t)) })
 		return
 	}
 	published := t.getMailbox(directory).read(ctx)
 	ancestorText, pathBelow, _ := strings.Cut(published, "/")
 	ancestorInode, _ := strconv.ParseUint(ancestorText, 10, 64) // Without a location there is no such node.
 	t.fs.mutex.Lock()
-	ancestor := t.fs.nodesByInode[ancestorInode]
+	ancestor := t.fs.nodes.byInode[ancestorInode]
 	isOwnMove := published != "" && published == directory.location.ownLocation
 	directory.location.ownLocation = ""
 	isKnown := directory.lookupCount > 0
@@ -123,20 +123,20 @@ func (t *moveTracker) followDirectory(ctx context.Context, directory *node) {
 
 // receiveOwner gives the kernel the owner that another node has given fifo.
 func (fs *fileSystem) receiveOwner(fifo *node) {
-	if fs.lifetime.Err() != nil || fs.referenceWithDescriptor(fifo, 0) != nil {
+	if fs.lifetime.Err() != nil || fs.nodes.referenceWithDescriptor(fifo, 0) != nil {
 		return
 	}
-	defer fs.dropReference(fifo)
+	defer fs.nodes.dropReference(fifo)
 	fifo.size.mutex.Lock()
 	defer fifo.size.mutex.Unlock()
 	var stat unix.Statx_t
 	if readCurrentStat(fifo.descriptor, &stat) == nil {
-		_ = fs.setKernelSize(caller{}, fifo, &stat) // After a failure the kernel keeps the old owner until the next access.
+		_ = fs.sizes.setKernelSize(caller{}, fifo, &stat) // After a failure the kernel keeps the old owner until the next access.
 	}
 }
 
 func (t *moveTracker) getMailbox(directory *node) mailbox {
-	return mailbox{t.fs.client, t.fs.getResource(locationFamily, directory, loftlock.Meta)}
+	return mailbox{t.fs.client, t.fs.locks.getResource(locationFamily, directory, loftlock.Meta)}
 }
 
 // publishLocation follows a rename of directory out of oldParent, under its locks. The location starts at the inode of

@@ -402,7 +402,7 @@ func TestChangeAfterRemovalOfPermission(t *testing.T) {
 // A node that the kernel has forgotten can outlast the creation of its successor. Their locks conflict.
 func TestClaimsOfTwoNodesOfOneInode(t *testing.T) {
 	file := identity{inode: 7}
-	_, err := new(fileSystem).pinLocks(caller{},
+	_, err := new(fileSystem).connectComponents().locks.pinLocks(caller{},
 		claimMeta(&node{identity: file}, loftlock.PR), claimMeta(&node{identity: file}, loftlock.PW))
 	if !errors.Is(err, unix.ESTALE) {
 		t.Errorf("pinLocks returned %v: expected ESTALE", err)

@@ -73,7 +73,7 @@ func (fs *fileSystem) revalidateSource(required claim, sequence uint64) error {
 	hasAllPins := true
 	if otherSlot := metaSlot + writeSlot - required.slot; target.isRegular() {
 		var pin lockcache.Pin
-		if pin, hasAllPins = fs.getLock(lockKey{target, otherSlot}).PinCached(loftlock.PR); hasAllPins {
+		if pin, hasAllPins = fs.locks.getLock(lockKey{target, otherSlot}).PinCached(loftlock.PR); hasAllPins {
 			defer pin.Unpin()
 			sequences[otherSlot] = pin.Sequence()
 		}
@@ -101,7 +101,7 @@ func (fs *fileSystem) revalidateSource(required claim, sequence uint64) error {
 // still has the pin of its directory, so no other node has changed it.
 func (fs *fileSystem) acceptNewAttributes(file *node) {
 	for _, required := range claimAttributes(file) {
-		if pin, isPinned := fs.getLock(required.lockKey).PinCached(loftlock.EX); isPinned {
+		if pin, isPinned := fs.locks.getLock(required.lockKey).PinCached(loftlock.EX); isPinned {
 			file.source.sequences[required.slot].Store(pin.Sequence())
 			pin.Unpin()
 		}

@@ -119,9 +119,27 @@ func readStatWithFlags(directory int, name string, flags int, stat *unix.Statx_t
 	return unix.Statx(directory, name, flags, unix.STATX_BASIC_STATS|unix.STATX_BTIME, stat)
 }
 
+// nodeTable finds, references and evicts the nodes.
+type nodeTable struct {
+	fs                 *fileSystem
+	maxIdleCount       int
+	maxDescriptorCount int
+
+	// fileSystem.mutex guards the fields below.
+	byID    map[uint64]*node
+	byInode map[uint64]*node
+	// idleNodes holds each *node that has no reference and may have locks, the most recently used first.
+	// idleDescriptors holds those of them that have a descriptor.
+	idleNodes, idleDescriptors list.List
+	memory                     *memoryBudget
+	// isEvictionPaused is set during a handover.
+	isEvictionPaused bool
+}
+
 // openPath returns an O_PATH descriptor of name in parent and fills stat, of which NFS keeps only the identity current. Inode
 // numbers identify locks, so a file on another device is refused.
-func (fs *fileSystem) openPath(parent *node, name string, stat *unix.Statx_t) (int, error) {
+func (t *nodeTable) openPath(parent *node, name string, stat *unix.Statx_t) (int, error) {
+	fs := t.fs
 	descriptor, err := unix.Openat(parent.descriptor, name, pathFlags, 0)
 	if errors.Is(err, unix.ESTALE) {
 		// During a rename, the kernel cannot move the source's entry of a directory that another node has moved.
@@ -144,31 +162,31 @@ func (fs *fileSystem) openPath(parent *node, name string, stat *unix.Statx_t) (i
 }
 
 // findChild returns a reference to the node of name in parent and fills stat.
-func (fs *fileSystem) findChild(parent *node, name string, stat *unix.Statx_t) (*node, error) {
-	return fs.referenceChild(parent, name, stat, true)
+func (t *nodeTable) findChild(parent *node, name string, stat *unix.Statx_t) (*node, error) {
+	return t.referenceChild(parent, name, stat, true)
 }
 
 // peekChild is findChild for a caller that a local rename can overtake. It keeps the name that a known node has.
-func (fs *fileSystem) peekChild(parent *node, name string, stat *unix.Statx_t) (*node, error) {
-	return fs.referenceChild(parent, name, stat, false)
+func (t *nodeTable) peekChild(parent *node, name string, stat *unix.Statx_t) (*node, error) {
+	return t.referenceChild(parent, name, stat, false)
 }
 
-func (fs *fileSystem) referenceChild(parent *node, name string, stat *unix.Statx_t, replacesName bool) (*node, error) {
-	descriptor, err := fs.openPath(parent, name, stat)
+func (t *nodeTable) referenceChild(parent *node, name string, stat *unix.Statx_t, replacesName bool) (*node, error) {
+	descriptor, err := t.openPath(parent, name, stat)
 	if err != nil {
 		return nil, err
 	}
-	return fs.adoptDescriptor(entryName{parent, name}, descriptor, stat, replacesName), nil
+	return t.adoptDescriptor(entryName{parent, name}, descriptor, stat, replacesName), nil
 }
 
 // isNameOf reports whether name still leads to child. The lock of the directory does not exclude a local change through its alias.
-func (fs *fileSystem) isNameOf(name entryName, child *node) bool {
+func (t *nodeTable) isNameOf(name entryName, child *node) bool {
 	var stat unix.Statx_t
-	return readStatWithFlags(name.parent.descriptor, name.name, fs.source.getStatFlags(), &stat) == nil && stat.Ino == child.inode
+	return readStatWithFlags(name.parent.descriptor, name.name, t.fs.source.getStatFlags(), &stat) == nil && stat.Ino == child.inode
 }
 
 // findOpenChild is findChild for the file that openDescriptor has opened under name.
-func (fs *fileSystem) findOpenChild(name entryName, openDescriptor int) (*node, error) {
+func (t *nodeTable) findOpenChild(name entryName, openDescriptor int) (*node, error) {
 	descriptor, err := unix.Open(getDescriptorPath(openDescriptor), pathFlags&^unix.O_NOFOLLOW, 0)
 	if err != nil {
 		return nil, err
@@ -178,20 +196,21 @@ func (fs *fileSystem) findOpenChild(name entryName, openDescriptor int) (*node, 
 		closeDescriptor(descriptor)
 		return nil, err
 	}
-	return fs.adoptDescriptor(name, descriptor, &stat, true), nil
+	return t.adoptDescriptor(name, descriptor, &stat, true), nil
 }
 
 // adoptDescriptor returns a reference to the node of descriptor, which has O_PATH and the attributes stat. It keeps or closes descriptor.
-func (fs *fileSystem) adoptDescriptor(name entryName, descriptor int, stat *unix.Statx_t, replacesName bool) *node {
+func (t *nodeTable) adoptDescriptor(name entryName, descriptor int, stat *unix.Statx_t, replacesName bool) *node {
+	fs := t.fs
 	found := readIdentity(descriptor, "", stat)
-	predecessor := fs.findPredecessor(found)
+	predecessor := t.findPredecessor(found)
 	fs.mutex.Lock()
-	child := fs.nodesByInode[stat.Ino]
+	child := t.byInode[stat.Ino]
 	if child != nil && child.descriptor != noDescriptor && fs.source.fileSystemType == "overlay" {
 		found = child.identity // A copy-up changes the birth time, and the descriptor keeps the number from being reused.
 	}
 	if child == nil || child.identity != found || child == predecessor {
-		child = fs.addNode(found)
+		child = t.addNode(found)
 	}
 	if child.descriptor == noDescriptor {
 		child.descriptor, descriptor = descriptor, noDescriptor
@@ -199,7 +218,7 @@ func (fs *fileSystem) adoptDescriptor(name entryName, descriptor int, stat *unix
 	if replacesName || child.parent == nil && child != fs.root {
 		child.parent, child.name = name.parent, name.name
 	}
-	fs.addReference(child)
+	t.addReference(child)
 	fs.mutex.Unlock()
 	closeDescriptor(descriptor)
 	return child
@@ -207,12 +226,13 @@ func (fs *fileSystem) adoptDescriptor(name entryName, descriptor int, stat *unix
 
 // findPredecessor returns the node of a removed file whose identity equals found, or nil. That is possible on NFS 4.0,
 // where Linux reports neither file handles nor birth times.
-func (fs *fileSystem) findPredecessor(found identity) *node {
+func (t *nodeTable) findPredecessor(found identity) *node {
+	fs := t.fs
 	if !fs.source.isNFS || found.fileHandle != "" {
 		return nil
 	}
 	fs.mutex.Lock()
-	known := fs.nodesByInode[found.inode]
+	known := t.byInode[found.inode]
 	if known == nil || known.descriptor == noDescriptor {
 		defer fs.mutex.Unlock()
 		// The locks of the inode number cover all that the kernel caches of a closed file, except a link's content.
@@ -221,9 +241,9 @@ func (fs *fileSystem) findPredecessor(found identity) *node {
 		}
 		return nil
 	}
-	fs.addReference(known)
+	t.addReference(known)
 	fs.mutex.Unlock()
-	defer fs.dropReference(known)
+	defer t.dropReference(known)
 	if errors.Is(readCurrentStat(known.descriptor, new(unix.Statx_t)), unix.ESTALE) {
 		return known
 	}
@@ -231,76 +251,79 @@ func (fs *fileSystem) findPredecessor(found identity) *node {
 }
 
 // addNode creates the node of file. The caller holds the mutex.
-func (fs *fileSystem) addNode(file identity) *node {
+func (t *nodeTable) addNode(file identity) *node {
+	fs := t.fs
 	fs.lastID++
 	created := &node{identity: file, id: fs.lastID, descriptor: noDescriptor, source: fs.source.newCache()}
-	fs.nodesByID[created.id], fs.nodesByInode[created.inode] = created, created
+	t.byID[created.id], t.byInode[created.inode] = created, created
 	return created
 }
 
 // addAlias returns a new ID of target for one reply. The kernel makes a separate inode of it.
-func (fs *fileSystem) addAlias(target *node) (id uint64) {
+func (t *nodeTable) addAlias(target *node) (id uint64) {
+	fs := t.fs
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	fs.lastID++
 	id = fs.lastID | aliasFlag
-	fs.nodesByID[id] = target
+	t.byID[id] = target
 	target.aliasCount++
 	return id
 }
 
 // addReference needs the mutex.
-func (fs *fileSystem) addReference(target *node) {
+func (t *nodeTable) addReference(target *node) {
 	target.referenceCount++
-	fs.removeFromIdleList(target)
+	t.removeFromIdleList(target)
 }
 
-func (fs *fileSystem) removeFromIdleList(target *node) {
+func (t *nodeTable) removeFromIdleList(target *node) {
 	if target.idleElement != nil {
-		fs.idleNodes.Remove(target.idleElement)
+		t.idleNodes.Remove(target.idleElement)
 		target.idleElement = nil
 	}
-	fs.removeFromDescriptorList(target)
+	t.removeFromDescriptorList(target)
 }
 
-func (fs *fileSystem) removeFromDescriptorList(target *node) {
+func (t *nodeTable) removeFromDescriptorList(target *node) {
 	if target.descriptorElement != nil {
-		fs.idleDescriptors.Remove(target.descriptorElement)
+		t.idleDescriptors.Remove(target.descriptorElement)
 		target.descriptorElement = nil
 	}
 }
 
 // takeDescriptor returns the descriptor of target, which may be noDescriptor. The caller holds the mutex and closes it.
-func (fs *fileSystem) takeDescriptor(target *node) (descriptor int) {
-	fs.removeFromDescriptorList(target)
+func (t *nodeTable) takeDescriptor(target *node) (descriptor int) {
+	t.removeFromDescriptorList(target)
 	descriptor, target.descriptor = target.descriptor, noDescriptor
 	return descriptor
 }
 
 // referenceNode returns a reference to the node that the kernel knows as id.
-func (fs *fileSystem) referenceNode(id uint64) (*node, error) {
-	fs.mutex.Lock()
-	target := fs.nodesByID[id]
-	fs.mutex.Unlock()
+func (t *nodeTable) referenceNode(id uint64) (*node, error) {
+	t.fs.mutex.Lock()
+	target := t.byID[id]
+	t.fs.mutex.Unlock()
 	if target == nil {
 		return nil, unix.ESTALE
 	}
-	return target, fs.referenceWithDescriptor(target, 0)
+	return target, t.referenceWithDescriptor(target, 0)
 }
 
 // referenceWithDescriptor adds a reference to target and reopens its descriptor
 // if necessary. After an error the caller has no reference.
-func (fs *fileSystem) referenceWithDescriptor(target *node, depth int) error {
+func (t *nodeTable) referenceWithDescriptor(target *node, depth int) error {
+	fs := t.fs
 	fs.mutex.Lock()
 	parent, name, isOpen := target.parent, target.name, target.descriptor != noDescriptor
 	if isOpen {
-		fs.addReference(target)
+		t.addReference(target)
 	}
 	fs.mutex.Unlock()
 	if isOpen {
 		return nil
 	}
-	descriptor, err := fs.reopenByName(target, parent, name, depth)
+	descriptor, err := t.reopenByName(target, parent, name, depth)
 	if err != nil {
 		descriptor, err = fs.source.reopenByHandle(target, err) // A program may hold it with O_PATH, or work in it.
 	}
@@ -308,7 +331,7 @@ func (fs *fileSystem) referenceWithDescriptor(target *node, depth int) error {
 		return err
 	}
 	fs.mutex.Lock()
-	fs.addReference(target)
+	t.addReference(target)
 	if target.descriptor == noDescriptor {
 		target.descriptor, descriptor = descriptor, noDescriptor
 	}
@@ -318,16 +341,16 @@ func (fs *fileSystem) referenceWithDescriptor(target *node, depth int) error {
 }
 
 // reopenByName returns ESTALE if name in parent is no longer target. The kernel then repeats its lookups.
-func (fs *fileSystem) reopenByName(target, parent *node, name string, depth int) (int, error) {
+func (t *nodeTable) reopenByName(target, parent *node, name string, depth int) (int, error) {
 	if depth == maxReopenDepth {
 		return noDescriptor, unix.ESTALE
 	}
-	if err := fs.referenceWithDescriptor(parent, depth+1); err != nil {
+	if err := t.referenceWithDescriptor(parent, depth+1); err != nil {
 		return noDescriptor, err
 	}
-	defer fs.dropReference(parent)
+	defer t.dropReference(parent)
 	var stat unix.Statx_t
-	descriptor, err := fs.openPath(parent, name, &stat)
+	descriptor, err := t.openPath(parent, name, &stat)
 	if toStatus(err) == fuse.ENOENT || err == nil && readIdentity(descriptor, "", &stat) != target.identity {
 		closeDescriptor(descriptor)
 		return noDescriptor, unix.ESTALE
@@ -336,54 +359,55 @@ func (fs *fileSystem) reopenByName(target, parent *node, name string, depth int)
 }
 
 // withNode runs operation with a reference to the node id.
-func (fs *fileSystem) withNode(id uint64, operation func(*node) error) fuse.Status {
-	target, err := fs.referenceNode(id)
+func (t *nodeTable) withNode(id uint64, operation func(*node) error) fuse.Status {
+	target, err := t.referenceNode(id)
 	if err != nil {
 		return toStatus(err)
 	}
-	defer fs.dropReference(target)
+	defer t.dropReference(target)
 	return toStatus(operation(target))
 }
 
-func (fs *fileSystem) dropReference(target *node) {
+func (t *nodeTable) dropReference(target *node) {
 	descriptor := noDescriptor
-	fs.mutex.Lock()
+	t.fs.mutex.Lock()
 	target.referenceCount--
 	switch {
 	case target.referenceCount > 0:
 	case target.lookupCount == 0 && target.aliasCount == 0 && !target.isPrefetched:
-		descriptor = fs.evictNode(target)
+		descriptor = t.evictNode(target)
 	default:
-		target.idleElement, target.idleSince = fs.idleNodes.PushFront(target), time.Now()
-		descriptor = fs.cacheDescriptor(target)
-		maxIdleCount := min(fs.maxIdleCount, fs.memory.getMaxIdleCount(fs.idleNodes.Len()))
-		for count := 0; count < maxEvictionCount && fs.idleNodes.Len() > maxIdleCount && !fs.isEvictionPaused; count++ {
-			evicted, _ := fs.idleNodes.Back().Value.(*node)
-			defer fs.finishEviction(evicted, fs.evictNode(evicted))
+		target.idleElement, target.idleSince = t.idleNodes.PushFront(target), time.Now()
+		descriptor = t.cacheDescriptor(target)
+		maxIdleCount := min(t.maxIdleCount, t.memory.getMaxIdleCount(t.idleNodes.Len()))
+		for count := 0; count < maxEvictionCount && t.idleNodes.Len() > maxIdleCount && !t.isEvictionPaused; count++ {
+			evicted, _ := t.idleNodes.Back().Value.(*node)
+			defer t.finishEviction(evicted, t.evictNode(evicted))
 		}
 	}
-	fs.mutex.Unlock()
+	t.fs.mutex.Unlock()
 	closeDescriptor(descriptor)
 }
 
 // trimIdleNodes evicts the idle nodes by which their present number exceeds maxCount. It returns once their revocations have
 // ended, of which at most maxRevokedNodeCount run at a time.
-func (fs *fileSystem) trimIdleNodes(maxCount int) {
+func (t *nodeTable) trimIdleNodes(maxCount int) {
+	fs := t.fs
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	var revoked []*node
-	excessCount := fs.idleNodes.Len() - maxCount
+	excessCount := t.idleNodes.Len() - maxCount
 	for deadline := time.Now().Add(trimTimeout); time.Now().Before(deadline); {
 		previousCount := len(revoked)
 		if revoked = slices.DeleteFunc(revoked, (*node).hasEndedEviction); len(revoked) < previousCount {
 			deadline = time.Now().Add(trimTimeout)
 		}
-		for ; excessCount > 0 && fs.idleNodes.Len() > maxCount && len(revoked) < maxRevokedNodeCount; excessCount-- {
-			evicted, _ := fs.idleNodes.Back().Value.(*node)
-			descriptor := fs.evictNode(evicted)
+		for ; excessCount > 0 && t.idleNodes.Len() > maxCount && len(revoked) < maxRevokedNodeCount; excessCount-- {
+			evicted, _ := t.idleNodes.Back().Value.(*node)
+			descriptor := t.evictNode(evicted)
 			revoked = append(revoked, evicted)
 			fs.mutex.Unlock()
-			fs.finishEviction(evicted, descriptor)
+			t.finishEviction(evicted, descriptor)
 			fs.mutex.Lock()
 		}
 		if len(revoked) == 0 {
@@ -406,83 +430,84 @@ func (n *node) hasEndedEviction() bool {
 }
 
 // finishEviction follows evictNode, which has returned descriptor, without the mutex.
-func (fs *fileSystem) finishEviction(evicted *node, descriptor int) {
+func (t *nodeTable) finishEviction(evicted *node, descriptor int) {
 	closeDescriptor(descriptor)
 	// Linux 6.18 and later then forget the node. Earlier ones do so under memory pressure.
-	go fs.runBlockingCall(func() { _ = fs.kernel.PruneInode(evicted.id) })
+	go t.fs.notifier.runBlockingCall(func() { _ = t.fs.kernel.PruneInode(evicted.id) })
 }
 
 // cacheDescriptor keeps the descriptor of target, which has become idle. The caller holds the mutex and closes excess.
-func (fs *fileSystem) cacheDescriptor(target *node) (excess int) {
+func (t *nodeTable) cacheDescriptor(target *node) (excess int) {
 	if target.descriptor == noDescriptor || target.wasUnlinked {
-		return fs.takeDescriptor(target)
+		return t.takeDescriptor(target)
 	}
-	target.descriptorElement = fs.idleDescriptors.PushFront(target)
-	if fs.idleDescriptors.Len() <= fs.maxDescriptorCount {
+	target.descriptorElement = t.idleDescriptors.PushFront(target)
+	if t.idleDescriptors.Len() <= t.maxDescriptorCount {
 		return noDescriptor
 	}
-	oldest, _ := fs.idleDescriptors.Back().Value.(*node)
-	return fs.takeDescriptor(oldest)
+	oldest, _ := t.idleDescriptors.Back().Value.(*node)
+	return t.takeDescriptor(oldest)
 }
 
 // evictNode revokes the locks of target, which has no reference, and deletes it
 // unless the kernel knows it. The caller holds the mutex and closes descriptor.
-func (fs *fileSystem) evictNode(target *node) (descriptor int) {
-	fs.removeFromIdleList(target)
+func (t *nodeTable) evictNode(target *node) (descriptor int) {
+	t.removeFromIdleList(target)
 	target.revokeLocks()
 	target.isPrefetched = false
 	if target.lookupCount == 0 && target.aliasCount == 0 {
 		target.location.stopWatch()
-		delete(fs.nodesByID, target.id)
-		if fs.nodesByInode[target.inode] == target {
-			delete(fs.nodesByInode, target.inode)
+		delete(t.byID, target.id)
+		if t.byInode[target.inode] == target {
+			delete(t.byInode, target.inode)
 		}
 	}
-	return fs.takeDescriptor(target)
+	return t.takeDescriptor(target)
 }
 
 // Forget implements fuse.RawFileSystem.
 func (fs *fileSystem) Forget(id, lookupCount uint64) {
 	fs.mutex.Lock()
-	target := fs.nodesByID[id]
+	target := fs.nodes.byID[id]
 	if target == nil {
 		fs.mutex.Unlock()
 		return
 	}
 	if id != target.id {
-		delete(fs.nodesByID, id)
+		delete(fs.nodes.byID, id)
 		target.aliasCount--
 	} else if target.lookupCount -= lookupCount; target.lookupCount == 0 {
 		target.names.forgetEntries()
 	}
-	fs.addReference(target)
+	fs.nodes.addReference(target)
 	fs.mutex.Unlock()
-	fs.dropReference(target)
+	fs.nodes.dropReference(target)
 }
 
 // closeIdleDescriptors closes the descriptors of the files that became idle
 // between start and end.
-func (fs *fileSystem) closeIdleDescriptors(start, end time.Time) {
+func (t *nodeTable) closeIdleDescriptors(start, end time.Time) {
 	var descriptors []int
-	fs.mutex.Lock()
-	for element := fs.idleDescriptors.Front(); element != nil; {
+	t.fs.mutex.Lock()
+	for element := t.idleDescriptors.Front(); element != nil; {
 		target, _ := element.Value.(*node)
 		element = element.Next()
 		if target.idleSince.Before(start) {
 			break
 		}
 		if target.idleSince.Before(end) && !target.keepsDescriptor() {
-			descriptors = append(descriptors, fs.takeDescriptor(target))
+			descriptors = append(descriptors, t.takeDescriptor(target))
 		}
 	}
-	fs.mutex.Unlock()
+	t.fs.mutex.Unlock()
 	for _, descriptor := range descriptors {
 		closeDescriptor(descriptor)
 	}
 }
 
 // expireDescriptors applies descriptorTimeout, and the timeouts of missing names and scans, until the mount stops.
-func (fs *fileSystem) expireDescriptors() {
+func (t *nodeTable) expireDescriptors() {
+	fs := t.fs
 	ticker := time.NewTicker(descriptorTimeout / 2)
 	defer ticker.Stop()
 	for start := (time.Time{}); ; {
@@ -492,7 +517,7 @@ func (fs *fileSystem) expireDescriptors() {
 		case <-ticker.C:
 		}
 		end := time.Now().Add(-descriptorTimeout)
-		fs.closeIdleDescriptors(start, end)
+		t.closeIdleDescriptors(start, end)
 		start = end
 		fs.missing.deleteExpiredRecords()
 		fs.scans.deleteIdleScans()

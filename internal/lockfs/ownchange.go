@@ -54,7 +54,7 @@ func (c *ownChange) prepareRelease() {
 	}
 	c.isVisible.Store(true)
 	for _, parent := range c.parents {
-		c.fs.invalidateInode(parent, attributesOnly, 0)
+		c.fs.notifier.invalidateInode(parent, attributesOnly, 0)
 	}
 }
 
@@ -92,7 +92,7 @@ func (fs *fileSystem) waitForUnlink(from caller, target *node) {
 	}
 	if from.threadID == 0 || from.threadID != last.request.ThreadID {
 		<-last.handled
-		fs.waitForCall(last.threadCall, blockedCallTimeout, func() bool { return target.lastUnlink.Load() != last })
+		fs.writeCalls.waitForCall(last.threadCall, blockedCallTimeout, func() bool { return target.lastUnlink.Load() != last })
 	}
 	target.lastUnlink.CompareAndSwap(last, nil)
 }
@@ -120,14 +120,14 @@ func (fs *fileSystem) discardOvertakenAttributes(target *node) {
 		fs.mutex.Lock()
 		target.names.changeDeadline = boottime.Now() + conflictTimeout
 		fs.mutex.Unlock()
-		if fs.getLock(lockKey{target, metaSlot}).Mode() == loftlock.CW {
+		if fs.locks.getLock(lockKey{target, metaSlot}).Mode() == loftlock.CW {
 			return // No reply under this grant has been cacheable.
 		}
 		target.size.mutex.Lock()
 		defer target.size.mutex.Unlock()
 		defer fs.refreshSharedDirectory(target)
 	}
-	fs.invalidateInode(target, attributesOnly, 0)
+	fs.notifier.invalidateInode(target, attributesOnly, 0)
 }
 
 // attributeReaders tells whether several threads request the attributes of a node.
@@ -149,14 +149,14 @@ func (fs *fileSystem) refreshSharedDirectory(directory *node) {
 	if fs.owner.Uid != 0 || !directory.cache.readers.isShared.Load() {
 		return
 	}
-	fs.runBlockingCall(func() {
+	fs.notifier.runBlockingCall(func() {
 		size, err := readSize(directory.descriptor)
 		if err != nil || fs.lifetime.Err() != nil { // A server that has stopped would never answer.
 			return
 		}
-		if descriptor := fs.openKernelFileAsRoot(directory); descriptor != noDescriptor {
+		if descriptor := fs.notifier.openKernelFileAsRoot(directory); descriptor != noDescriptor {
 			defer closeDescriptor(descriptor)
-			fs.runOwnRequests(&sizeRefresh{target: directory, size: size}, func() {
+			fs.sizes.runOwnRequests(&sizeRefresh{target: directory, size: size}, func() {
 				_ = readCurrentStat(descriptor, new(unix.Statx_t)) // After a failure the attributes stay invalid.
 			})
 		}

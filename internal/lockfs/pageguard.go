@@ -45,7 +45,7 @@ type guardTarget struct {
 }
 
 // startPageGuard follows startWatchdog, and makes armWatchdog pass its parameters to the page guard too.
-func (fs *fileSystem) startPageGuard(command *exec.Cmd) error {
+func (l *lifecycle) startPageGuard(command *exec.Cmd) error {
 	processDescriptor, err := unix.PidfdOpen(os.Getpid(), 0)
 	if err != nil {
 		return os.NewSyscallError("pidfd_open", err)
@@ -57,29 +57,29 @@ func (fs *fileSystem) startPageGuard(command *exec.Cmd) error {
 		return os.NewSyscallError("memfd_create", err)
 	}
 	record := os.NewFile(uintptr(recordDescriptor), "page guard record")
-	command.Dir, command.ExtraFiles = "/", []*os.File{record, process, fs.openNodes.File, fs.exitPipe}
+	command.Dir, command.ExtraFiles = "/", []*os.File{record, process, l.fs.openNodes.File, l.exitPipe}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {
 		return errors.Join(err, record.Close())
 	}
 	_ = unix.Prctl(unix.PR_SET_PTRACER, uintptr(command.Process.Pid), 0, 0, 0) // It fails without Yama.
 	go func() { _ = command.Wait() }()                                         // Only a signal ends it before this process.
-	armWatchdog := fs.armWatchdog
-	fs.guardRecord, fs.armWatchdog = record, func(connectionNumber uint32, daemonPID int32) error {
+	armWatchdog := l.armWatchdog
+	l.guardRecord, l.armWatchdog = record, func(connectionNumber uint32, daemonPID int32) error {
 		output := io.NewOffsetWriter(record, int64(binary.Size(guardRecord{}.Deadline)))
 		return errors.Join(armWatchdog(connectionNumber, daemonPID),
-			binary.Write(output, binary.NativeEndian, guardTarget{int32(fs.kernel), connectionNumber, daemonPID}))
+			binary.Write(output, binary.NativeEndian, guardTarget{int32(l.fs.kernel), connectionNumber, daemonPID}))
 	}
 	return nil
 }
 
 // renewGuardDeadline runs for the life of the process. During a suspension, the mount drops the pages itself.
-func (fs *fileSystem) renewGuardDeadline() {
-	for fs.guardRecord != nil {
+func (l *lifecycle) renewGuardDeadline() {
+	for l.guardRecord != nil {
 		now := boottime.Now()
-		remaining, _ := fs.client.Lease()
+		remaining, _ := l.fs.client.Lease()
 		// After an error, the page guard only drops pages needlessly.
-		_ = binary.Write(io.NewOffsetWriter(fs.guardRecord, 0), binary.NativeEndian, now+max(remaining, guardTimeout))
+		_ = binary.Write(io.NewOffsetWriter(l.guardRecord, 0), binary.NativeEndian, now+max(remaining, guardTimeout))
 		time.Sleep(max(remaining, guardTimeout) / 4)
 	}
 }

@@ -52,7 +52,8 @@ func (c *kernelCache) findExclusion(request *pageRequest) *pageExclusion {
 // withoutPages runs change while the kernel has none of the pages that overlap changed. A mapping would otherwise show
 // the old data, and undo the change when its page is written back. The caller has pinned the write lock in EX.
 // cached is the range that a cached write has already copied into the page cache.
-func (fs *fileSystem) withoutPages(target *node, changed, cached byteRange, change func() error) error {
+func (c *pageCache) withoutPages(target *node, changed, cached byteRange, change func() error) error {
+	fs := c.fs
 	cache, exclusion := &target.cache, &pageExclusion{byteRange: changed, ended: make(chan struct{})}
 	cache.exclusionMutex.Lock()
 	defer cache.exclusionMutex.Unlock()
@@ -73,12 +74,12 @@ func (fs *fileSystem) withoutPages(target *node, changed, cached byteRange, chan
 		// A partly written last page is right unless it has been read again since the kernel's copy.
 		parts = []byteRange{{changed.start, lastPage.start}, {lastPage.end, changed.end}}
 		if slices.ContainsFunc(recentReads, lastPage.overlaps) {
-			fs.dropLastPage(target, lastPage, exclusion)
+			c.dropLastPage(target, lastPage, exclusion)
 		}
 	}
 	for _, part := range parts {
 		if hasPages && part.start < part.end {
-			fs.dropPages(target, part, exclusion)
+			c.dropPages(target, part, exclusion)
 		}
 	}
 	return change()
@@ -86,11 +87,11 @@ func (fs *fileSystem) withoutPages(target *node, changed, cached byteRange, chan
 
 // dropLastPage is dropPages for the last page of a cached write. That write keeps it locked if it has no content, so
 // the wait ends once the invalidation is blocked and no page of the file is being read or written back.
-func (fs *fileSystem) dropLastPage(target *node, page byteRange, exclusion *pageExclusion) {
+func (c *pageCache) dropLastPage(target *node, page byteRange, exclusion *pageExclusion) {
 	dropped := make(chan struct{})
 	go func() {
 		defer close(dropped)
-		fs.dropPages(target, page, exclusion)
+		c.dropPages(target, page, exclusion)
 	}()
 	for idleCount := 0; idleCount < lockedPagePollCount; idleCount++ {
 		select {
@@ -100,7 +101,7 @@ func (fs *fileSystem) dropLastPage(target *node, page byteRange, exclusion *page
 		}
 		// A pass that is not blocked may only lack a processor.
 		if !exclusion.lastPass.Load().isBlocked() || target.cache.activeReadCount.Load() > 0 ||
-			len(fs.server.ListUnanswered(target.isWriteback)) > 0 {
+			len(c.fs.server.ListUnanswered(target.isWriteback)) > 0 {
 			idleCount = 0
 		}
 	}
@@ -108,12 +109,13 @@ func (fs *fileSystem) dropLastPage(target *node, page byteRange, exclusion *page
 
 // writeDirtyPages writes back the stores through mappings in pages. The caller has no pin, since it may wait for a read
 // that waits for the lock.
-func (fs *fileSystem) writeDirtyPages(target *node, pages byteRange) {
+func (c *pageCache) writeDirtyPages(target *node, pages byteRange) {
+	fs := c.fs
 	fs.mutex.Lock()
 	mayBeDirty := target.cache.hasPages && target.cache.readWriteCount > 0
 	fs.mutex.Unlock()
 	if mayBeDirty {
-		fs.invalidateInode(target, pages.start, pages.end-pages.start)
+		fs.notifier.invalidateInode(target, pages.start, pages.end-pages.start)
 	}
 }
 
@@ -124,33 +126,33 @@ func (fs *fileSystem) writeDirtyPages(target *node, pages byteRange) {
 // arrives later can still block the pass, and causes another one. The first pass serves such a read, so that its thread
 // does not stay blocked. A later pass is abandoned instead, and ends when the read has been answered. Skipped reads keep
 // waiting, so each faulting thread adds a bounded number of passes, however often it faults.
-func (fs *fileSystem) dropPages(target *node, dropped byteRange, exclusion *pageExclusion) (readCount uint64) {
+func (c *pageCache) dropPages(target *node, dropped byteRange, exclusion *pageExclusion) (readCount uint64) {
 	cache := &target.cache
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
+	c.fs.mutex.Lock()
+	defer c.fs.mutex.Unlock()
 	cache.dropCount++
 	defer func() { cache.dropCount-- }()
 	for mayServeReads := true; ; mayServeReads = false {
 		readCount = cache.pageReadCount
-		if fs.runDropPass(target, dropped, exclusion, mayServeReads) {
+		if c.runDropPass(target, dropped, exclusion, mayServeReads) {
 			return readCount
 		}
 	}
 }
 
 // runDropPass is one pass of dropPages, and reports whether it has left no page with content in dropped. It needs the mutex.
-func (fs *fileSystem) runDropPass(target *node, dropped byteRange, exclusion *pageExclusion, mayServeReads bool) (isComplete bool) {
+func (c *pageCache) runDropPass(target *node, dropped byteRange, exclusion *pageExclusion, mayServeReads bool) (isComplete bool) {
 	cache := &target.cache
 	skipped := slices.DeleteFunc(slices.Clone(cache.pageRequests), func(request *pageRequest) bool {
 		return request.forcedPin != nil || request.write != nil || !request.overlaps(dropped)
 	})
 	slices.SortFunc(skipped, func(a, b *pageRequest) int { return cmp.Compare(a.start, b.start) })
-	pass := startBackgroundCall(func() { fs.dropOtherPages(target, dropped, skipped) })
+	pass := startBackgroundCall(func() { c.dropOtherPages(target, dropped, skipped) })
 	if exclusion != nil {
 		exclusion.lastPass.Store(pass)
 	}
 	isComplete = true
-	for interval := minForceInterval; !fs.waitForPass(pass.finished, interval); interval = min(2*interval, maxForceInterval) {
+	for interval := minForceInterval; !c.waitForPass(pass.finished, interval); interval = min(2*interval, maxForceInterval) {
 		for _, request := range cache.pageRequests {
 			switch {
 			case request.forcedPin != nil || !request.overlaps(dropped) || slices.Contains(skipped, request):
@@ -158,10 +160,10 @@ func (fs *fileSystem) runDropPass(target *node, dropped byteRange, exclusion *pa
 				return false
 			case cache.findExclusion(request) != exclusion:
 			case request.write != nil:
-				fs.forcePageRequest(target, request, loftlock.EX)
+				c.forcePageRequest(target, request, loftlock.EX)
 			case !mayServeReads:
 				return false
-			case fs.forcePageRequest(target, request, loftlock.PR):
+			case c.forcePageRequest(target, request, loftlock.PR):
 				isComplete = false
 			}
 		}
@@ -170,9 +172,9 @@ func (fs *fileSystem) runDropPass(target *node, dropped byteRange, exclusion *pa
 }
 
 // waitForPass releases the mutex, which the caller holds, for at most timeout.
-func (fs *fileSystem) waitForPass(passEnded <-chan struct{}, timeout time.Duration) (hasEnded bool) {
-	fs.mutex.Unlock()
-	defer fs.mutex.Lock()
+func (c *pageCache) waitForPass(passEnded <-chan struct{}, timeout time.Duration) (hasEnded bool) {
+	c.fs.mutex.Unlock()
+	defer c.fs.mutex.Lock()
 	select {
 	case <-passEnded:
 		return true
@@ -182,19 +184,20 @@ func (fs *fileSystem) waitForPass(passEnded <-chan struct{}, timeout time.Durati
 }
 
 // dropOtherPages needs skipped in ascending order.
-func (fs *fileSystem) dropOtherPages(target *node, dropped byteRange, skipped []*pageRequest) {
+func (c *pageCache) dropOtherPages(target *node, dropped byteRange, skipped []*pageRequest) {
+	fs := c.fs
 	offset := dropped.start
 	for _, next := range skipped {
 		if next.start > offset {
-			fs.invalidateInode(target, offset, next.start-offset)
+			fs.notifier.invalidateInode(target, offset, next.start-offset)
 		}
 		offset = max(offset, next.end)
 	}
 	if offset < dropped.end {
-		fs.invalidateInode(target, offset, dropped.end-offset)
+		fs.notifier.invalidateInode(target, offset, dropped.end-offset)
 	}
 	// Linux 6.12 writes back a copy of a page, and drops the page without waiting for that. The context never ends.
-	_ = fs.waitForRequests(context.Background(), target.isWriteback)
+	_ = fs.lifecycle.waitForRequests(context.Background(), target.isWriteback)
 }
 
 func (n *node) isWriteback(request fusedev.Summary) bool {
@@ -202,21 +205,22 @@ func (n *node) isWriteback(request fusedev.Summary) bool {
 }
 
 // releaseData ends all use of the data of target, during the revocation of its write lock.
-func (fs *fileSystem) releaseData(target *node) {
+func (c *pageCache) releaseData(target *node) {
+	fs := c.fs
 	cache := &target.cache
 	for isComplete := false; !isComplete; {
-		fs.waitForWriteCall(target)
-		fs.waitForBlockedChange(target)
-		fs.waitForRefreshes(target)
+		fs.writeCalls.waitForWriteCall(target)
+		c.waitForBlockedChange(target)
+		fs.sizes.waitForRefreshes(target)
 		fs.mutex.Lock()
 		hasPages, readCount, pageAge := cache.hasPages, cache.pageReadCount, time.Since(cache.lastPageRead)
 		isOpen := target.handleCount > 0
 		fs.mutex.Unlock()
 		if hasPages && isOpen {
 			time.Sleep(minPageLifetime - pageAge)
-			readCount = fs.dropPages(target, allPages, nil)
+			readCount = c.dropPages(target, allPages, nil)
 		} else if hasPages { // Each read and writeback delays the RELEASE of its handle, and an open waits for the lock.
-			fs.invalidateInode(target, allPages.start, allPages.end)
+			fs.notifier.invalidateInode(target, allPages.start, allPages.end)
 		}
 		fs.mutex.Lock()
 		cache.hasPages = readCount != cache.pageReadCount
@@ -227,9 +231,9 @@ func (fs *fileSystem) releaseData(target *node) {
 		}
 		fs.mutex.Unlock()
 	}
-	fs.waitForShortRead(target)
-	fs.announceRefreshes(target)
-	fs.subscribeToSize(target)
+	fs.sizes.waitForShortRead(target)
+	fs.sizes.announceRefreshes(target)
+	fs.sizes.subscribeToSize(target)
 }
 
 // findBlockedChange returns the last reply if its call may wait for a pending read, or may yet zero a page that is read
@@ -248,25 +252,27 @@ func (n *node) findBlockedChange() *sizeReply {
 // waitForBlockedChange lets a truncation, an allocation or a write drop its pages. It would otherwise zero data of the
 // lock's next holder. The kernel also accepts no smaller size until then, and a read that blocks the call would wait for
 // that size.
-func (fs *fileSystem) waitForBlockedChange(target *node) {
+func (c *pageCache) waitForBlockedChange(target *node) {
+	fs := c.fs
 	fs.mutex.Lock()
 	reply := target.findBlockedChange()
 	fs.mutex.Unlock()
 	if reply == nil {
 		return
 	}
-	fs.waitForCall(reply.threadCall, blockedChangeTimeout, func() bool {
+	fs.writeCalls.waitForCall(reply.threadCall, blockedChangeTimeout, func() bool {
 		// Only a thread that waits for a page has set its size. A runnable one would undo the next holder's.
 		state, _ := callerinfo.ReadActivity(reply.request.ThreadID)
 		fs.mutex.Lock()
 		defer fs.mutex.Unlock()
-		return reply.isApplied.Load() || !fs.forcePageRequests(target) && state == "D"
+		return reply.isApplied.Load() || !c.forcePageRequests(target) && state == "D"
 	})
 	reply.isApplied.Store(true)
 }
 
 // dropPagesOnSuspension makes the mappings wait whenever the lease ends, since other nodes may then get the locks.
-func (fs *fileSystem) dropPagesOnSuspension() error {
+func (c *pageCache) dropPagesOnSuspension() error {
+	fs := c.fs
 	suspensions, err := fs.client.WatchSuspension(fs.lifetime)
 	if err != nil {
 		return err
@@ -274,9 +280,9 @@ func (fs *fileSystem) dropPagesOnSuspension() error {
 	go func() {
 		for isSuspended := range suspensions {
 			fs.mutex.Lock()
-			for _, target := range fs.nodesByID {
+			for _, target := range fs.nodes.byID {
 				if isSuspended && target.handleCount > 0 && target.cache.hasPages {
-					go fs.dropPages(target, allPages, nil)
+					go c.dropPages(target, allPages, nil)
 				}
 			}
 			fs.mutex.Unlock()
@@ -287,8 +293,8 @@ func (fs *fileSystem) dropPagesOnSuspension() error {
 
 // dropLaterPages precedes a writeback that ends at offset. During a suspension that waits, and blocks the invalidation
 // of the pages after it, so another thread drops those.
-func (fs *fileSystem) dropLaterPages(target *node, offset int64) {
-	if fs.client.Suspended() && fs.blockingCallCount.Load() < maxBlockedInvalidationCount && offset%pageBytes == 0 {
-		go fs.dropPages(target, byteRange{offset, allPages.end}, nil)
+func (c *pageCache) dropLaterPages(target *node, offset int64) {
+	if c.fs.client.Suspended() && c.fs.notifier.blockingCallCount.Load() < maxBlockedInvalidationCount && offset%pageBytes == 0 {
+		go c.dropPages(target, byteRange{offset, allPages.end}, nil)
 	}
 }

@@ -43,44 +43,53 @@ type pageRequest struct {
 	cancelWait  context.CancelFunc
 }
 
+// pageCache serves, writes and drops the kernel's cached pages, also those of mappings.
+type pageCache struct {
+	fs          *fileSystem
+	otherMounts otherMounts
+	// mappableNodes has, by inode number, the nodes that may be mapped for writing. fileSystem.mutex guards it.
+	mappableNodes map[uint64]*node
+}
+
 // readPages fills buffer, which becomes the page cache of opened at offset.
-func (fs *fileSystem) readPages(from caller, opened *handle, buffer []byte, offset int64) (int, error) {
-	if err := fs.checkPageRead(from, opened); err != nil {
+func (c *pageCache) readPages(from caller, opened *handle, buffer []byte, offset int64) (int, error) {
+	if err := c.checkPageRead(from, opened); err != nil {
 		return 0, err
 	}
 	target, pages := opened.node, byteRange{offset, offset + int64(len(buffer))}
-	read := fs.addPageRequest(from, target, pageRequest{byteRange: pages})
+	read := c.addPageRequest(from, target, pageRequest{byteRange: pages})
 	for deadline := time.Now().Add(blockedReadTimeout); ; {
-		pin, err := fs.pinForPages(from, target, read)
+		pin, err := c.pinForPages(from, target, read)
 		if err != nil {
 			return 0, err
 		}
-		length, err := fs.readPinnedPages(from, opened, buffer, offset, read.isRepeated)
+		length, err := c.readPinnedPages(from, opened, buffer, offset, read.isRepeated)
 		target.cache.activeReadCount.Add(-1)
-		if errors.Is(err, errSizeChanging) && (!read.isRepeated || fs.hasChangeRequest(target)) {
+		if errors.Is(err, errSizeChanging) && (!read.isRepeated || c.hasChangeRequest(target)) {
 			deadline = time.Now().Add(blockedReadTimeout)
 		}
 		if !errors.Is(err, errSpaceUnknown) && (!errors.Is(err, errSizeChanging) || time.Now().After(deadline)) {
 			pin.Unpin()
 			return length, err
 		}
-		read = fs.addPageRequest(from, target, pageRequest{byteRange: pages, isRepeated: true})
+		read = c.addPageRequest(from, target, pageRequest{byteRange: pages, isRepeated: true})
 		pin.Unpin()
 		time.Sleep(sizeRetryInterval)
 	}
 }
 
 // readPinnedPages returns errSizeChanging if the kernel would add zeros to a short read, up to its own size.
-func (fs *fileSystem) readPinnedPages(from caller, opened *handle, buffer []byte, offset int64, isRepeated bool) (int, error) {
+func (c *pageCache) readPinnedPages(from caller, opened *handle, buffer []byte, offset int64, isRepeated bool) (int, error) {
+	fs := c.fs
 	target := opened.node
 	length, err := opened.readAt(buffer, offset)
 	if err == nil {
-		err = fs.checkSpaceForStores(from, opened, buffer[:length], offset, isRepeated)
+		err = c.checkSpaceForStores(from, opened, buffer[:length], offset, isRepeated)
 	}
 	if err != nil {
 		return 0, err
 	}
-	err = fs.synchronizeSize(from, target)
+	err = fs.sizes.synchronizeSize(from, target)
 	if errors.Is(err, errSizeLimited) && target.size.getRefreshedTail().overlaps(byteRange{offset, offset + int64(length)}) {
 		return 0, err
 	}
@@ -98,7 +107,8 @@ func (fs *fileSystem) readPinnedPages(from caller, opened *handle, buffer []byte
 	return length, err
 }
 
-func (fs *fileSystem) addPageRequest(from caller, target *node, added pageRequest) *pageRequest {
+func (c *pageCache) addPageRequest(from caller, target *node, added pageRequest) *pageRequest {
+	fs := c.fs
 	request := &added
 	request.threadID = from.threadID
 	request.waitContext, request.cancelWait = context.WithCancel(fs.lifetime)
@@ -108,14 +118,15 @@ func (fs *fileSystem) addPageRequest(from caller, target *node, added pageReques
 	return request
 }
 
-func (fs *fileSystem) hasPageRequest(target *node) bool {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
+func (c *pageCache) hasPageRequest(target *node) bool {
+	c.fs.mutex.Lock()
+	defer c.fs.mutex.Unlock()
 	return len(target.cache.pageRequests) > 0
 }
 
 // isReadingPages reports whether the thread has caused a read into the page cache that waits for a write lock.
-func (fs *fileSystem) isReadingPages(threadID uint32) bool {
+func (c *pageCache) isReadingPages(threadID uint32) bool {
+	fs := c.fs
 	var nodeIDs []uint64
 	fs.server.ListUnanswered(func(request fusedev.Summary) bool {
 		if request.Opcode == fusedev.OpcodeRead && request.ThreadID == threadID && threadID != 0 {
@@ -126,16 +137,16 @@ func (fs *fileSystem) isReadingPages(threadID uint32) bool {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	return slices.ContainsFunc(nodeIDs, func(id uint64) bool {
-		target := fs.nodesByID[id]
+		target := fs.nodes.byID[id]
 		return target != nil &&
 			slices.ContainsFunc(target.cache.pageRequests, func(request *pageRequest) bool { return request.threadID == threadID })
 	})
 }
 
 // failPageReads fails the reads of pages that wait for the write lock, and reports whether there were any.
-func (fs *fileSystem) failPageReads(target *node, pages byteRange) (hasFailed bool) {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
+func (c *pageCache) failPageReads(target *node, pages byteRange) (hasFailed bool) {
+	c.fs.mutex.Lock()
+	defer c.fs.mutex.Unlock()
 	for _, request := range target.cache.pageRequests {
 		if request.write == nil && request.overlaps(pages) && request.waitContext.Err() == nil {
 			request.cancelWait()
@@ -146,16 +157,16 @@ func (fs *fileSystem) failPageReads(target *node, pages byteRange) (hasFailed bo
 }
 
 // countDataRequests returns the number of unanswered requests that may keep pages of target locked.
-func (fs *fileSystem) countDataRequests(target *node) int {
-	return len(fs.server.ListUnanswered(func(request fusedev.Summary) bool {
+func (c *pageCache) countDataRequests(target *node) int {
+	return len(c.fs.server.ListUnanswered(func(request fusedev.Summary) bool {
 		return request.NodeID == target.id &&
 			(request.Opcode == fusedev.OpcodeRead || request.Opcode == fusedev.OpcodeWrite)
 	}))
 }
 
 // hasChangeRequest reports whether target has an unanswered request that can change its size.
-func (fs *fileSystem) hasChangeRequest(target *node) bool {
-	return len(fs.server.ListUnanswered(func(request fusedev.Summary) bool {
+func (c *pageCache) hasChangeRequest(target *node) bool {
+	return len(c.fs.server.ListUnanswered(func(request fusedev.Summary) bool {
 		return request.NodeID == target.id && request.Opcode.IsChange()
 	})) > 0
 }
@@ -170,7 +181,8 @@ func (c *kernelCache) getPageMode() loftlock.Mode {
 }
 
 // pinForPages pins the write lock of target for request, which is then no longer pending.
-func (fs *fileSystem) pinForPages(from caller, target *node, request *pageRequest) (pin lockcache.Pin, err error) {
+func (c *pageCache) pinForPages(from caller, target *node, request *pageRequest) (pin lockcache.Pin, err error) {
+	fs := c.fs
 	defer request.cancelWait()
 	cache := &target.cache
 	fs.mutex.Lock()
@@ -185,13 +197,13 @@ func (fs *fileSystem) pinForPages(from caller, target *node, request *pageReques
 		}
 		required, exclusion := claimData(target, cache.getPageMode()), cache.findExclusion(request)
 		fs.mutex.Unlock()
-		pin, err = fs.waitForPagePin(from, request, exclusion, required)
+		pin, err = c.waitForPagePin(from, request, exclusion, required)
 		fs.mutex.Lock()
 		if err != nil {
 			continue
 		}
 		if request.forcedPin == nil && required.mode.Covers(cache.getPageMode()) && cache.findExclusion(request) == nil {
-			fs.admitPageRequest(target, request)
+			c.admitPageRequest(target, request)
 			return pin, nil
 		}
 		pin.Unpin()
@@ -200,7 +212,7 @@ func (fs *fileSystem) pinForPages(from caller, target *node, request *pageReques
 }
 
 // waitForPagePin pins required after the end of exclusion, which may be nil. It fails once request is forced.
-func (fs *fileSystem) waitForPagePin(
+func (c *pageCache) waitForPagePin(
 	from caller, request *pageRequest, exclusion *pageExclusion, required claim,
 ) (lockcache.Pin, error) {
 	if exclusion != nil {
@@ -210,22 +222,22 @@ func (fs *fileSystem) waitForPagePin(
 			return lockcache.Pin{}, errLocksUnavailable
 		}
 	}
-	if pin, isPinned := fs.tryPin(required); isPinned {
+	if pin, isPinned := c.fs.locks.tryPin(required); isPinned {
 		return pin, nil
 	}
 	ctx, cancel := from.newContext(request.waitContext, false)
 	defer cancel()
-	return fs.waitForPin(ctx, required)
+	return c.fs.locks.waitForPin(ctx, required)
 }
 
 // admitPageRequest records that request has a pin. It needs the mutex.
-func (fs *fileSystem) admitPageRequest(target *node, request *pageRequest) {
+func (c *pageCache) admitPageRequest(target *node, request *pageRequest) {
 	if request.write != nil {
 		target.lastWrite = request.write
 		return
 	}
 	target.cache.hasPages, target.cache.lastPageRead = true, time.Now()
-	fs.markMappable(target)
+	c.markMappable(target)
 	target.cache.pageReadCount++
 	target.cache.activeReadCount.Add(1)
 	if target.cache.readWriteCount > 0 {
@@ -235,8 +247,8 @@ func (fs *fileSystem) admitPageRequest(target *node, request *pageRequest) {
 }
 
 // pinHeldLock pins the write lock of target for page I/O, for which another pin or the revocation may wait.
-func (fs *fileSystem) pinHeldLock(target *node, mode loftlock.Mode) (pin lockcache.Pin, isPinned bool) {
-	entry := fs.getLock(lockKey{target, writeSlot})
+func (c *pageCache) pinHeldLock(target *node, mode loftlock.Mode) (pin lockcache.Pin, isPinned bool) {
+	entry := c.fs.locks.getLock(lockKey{target, writeSlot})
 	if pin, isPinned = entry.PinCachedWithPriority(mode, lockcache.PriorityReentrant); isPinned {
 		return pin, true
 	}
@@ -244,26 +256,26 @@ func (fs *fileSystem) pinHeldLock(target *node, mode loftlock.Mode) (pin lockcac
 }
 
 // forcePageRequest gives request a pin of the write lock in mode, even during its revocation. It needs the mutex.
-func (fs *fileSystem) forcePageRequest(target *node, request *pageRequest, mode loftlock.Mode) (isForced bool) {
-	pin, isPinned := fs.pinHeldLock(target, mode)
+func (c *pageCache) forcePageRequest(target *node, request *pageRequest, mode loftlock.Mode) (isForced bool) {
+	pin, isPinned := c.pinHeldLock(target, mode)
 	if isPinned {
 		request.forcedPin = &pin
 		request.cancelWait()
-		fs.admitPageRequest(target, request)
+		c.admitPageRequest(target, request)
 	}
 	return isPinned
 }
 
 // forcePageRequests forces the requests that do not wait for an exclusion, and reports whether the mode of the lock
 // has permitted that. It needs the mutex.
-func (fs *fileSystem) forcePageRequests(target *node) (isForced bool) {
+func (c *pageCache) forcePageRequests(target *node) (isForced bool) {
 	for _, request := range target.cache.pageRequests {
 		mode := target.cache.getPageMode()
 		if request.isRepeated {
 			mode = loftlock.EX // as for the call for which it waits
 		}
 		if request.forcedPin == nil && target.cache.findExclusion(request) == nil &&
-			!fs.forcePageRequest(target, request, mode) {
+			!c.forcePageRequest(target, request, mode) {
 			return false
 		}
 	}
@@ -272,13 +284,14 @@ func (fs *fileSystem) forcePageRequests(target *node) (isForced bool) {
 
 // finishPageReads precedes the reply to a write that makes the kernel's size too large. That call would wait for the
 // pages of the pending reads, and those for its end. The caller has pinned the write lock in EX.
-func (fs *fileSystem) finishPageReads(target *node) {
+func (c *pageCache) finishPageReads(target *node) {
+	fs := c.fs
 	for start := time.Now(); time.Since(start) < blockedChangeTimeout; time.Sleep(callPollInterval) {
-		fs.waitForShortRead(target)
+		fs.sizes.waitForShortRead(target)
 		fs.mutex.Lock()
-		isForced := fs.forcePageRequests(target)
+		isForced := c.forcePageRequests(target)
 		fs.mutex.Unlock()
-		if !isForced || fs.countDataRequests(target) == 1 && target.size.lastShortRead.Load() == nil {
+		if !isForced || c.countDataRequests(target) == 1 && target.size.lastShortRead.Load() == nil {
 			return
 		}
 	}

@@ -24,16 +24,23 @@ const errUncachedFile = unix.EINVAL
 var errLeaseFencing = errors.New(`--passthrough needs the fence method "agent": under "lease", nothing would stop the ` +
 	"stores to mappings of a node that has lost its locks")
 
-func (fs *fileSystem) usesPassthrough() bool { return fs.handover.settings.Passthrough }
+// passthroughFiles gives the kernel the backing files of handles.
+type passthroughFiles struct {
+	fs *fileSystem
+	// backingFiles is nil without passthrough.
+	backingFiles *backing.Table
+}
+
+func (p *passthroughFiles) usesPassthrough() bool { return p.fs.handover.settings.Passthrough }
 
 // checkPassthrough precedes a new mount.
-func (fs *fileSystem) checkPassthrough() error {
+func (p *passthroughFiles) checkPassthrough() error {
 	switch {
-	case !fs.usesPassthrough():
+	case !p.usesPassthrough():
 		return nil
-	case fs.source.isNFS:
+	case p.fs.source.isNFS:
 		return errors.New("--passthrough needs a source that keeps its own caches coherent, and NFS does not")
-	case fs.client.IsFencedByLease():
+	case p.fs.client.IsFencedByLease():
 		return errLeaseFencing
 	}
 	return nil
@@ -41,9 +48,9 @@ func (fs *fileSystem) checkPassthrough() error {
 
 // getStackDepth returns the max_stack_depth to negotiate, or zero without passthrough. Linux permits two levels, so a
 // depth of two leaves none for an overlay on the mount.
-func (fs *fileSystem) getStackDepth() int {
-	switch sourceType := fs.source.fileSystemType; {
-	case !fs.usesPassthrough():
+func (p *passthroughFiles) getStackDepth() int {
+	switch sourceType := p.fs.source.fileSystemType; {
+	case !p.usesPassthrough():
 		return 0
 	case sourceType == "overlay", sourceType == "ecryptfs", strings.HasPrefix(sourceType, "fuse"):
 		return 2
@@ -52,25 +59,25 @@ func (fs *fileSystem) getStackDepth() int {
 }
 
 // createBackingTable follows the reply to INIT, and precedes the first open.
-func (fs *fileSystem) createBackingTable() (err error) {
-	if !fs.usesPassthrough() {
+func (p *passthroughFiles) createBackingTable() (err error) {
+	if !p.usesPassthrough() {
 		return nil
 	}
-	if fs.backingFiles, err = backing.NewTable(int(fs.kernel)); err != nil {
+	if p.backingFiles, err = backing.NewTable(int(p.fs.kernel)); err != nil {
 		return fmt.Errorf("--passthrough needs root, and Linux 6.9 or later with CONFIG_FUSE_PASSTHROUGH: %w", err)
 	}
 	return nil
 }
 
 // startPassthrough completes the reply to the open of opened. releaseHandle undoes it.
-func (fs *fileSystem) startPassthrough(opened *handle, out *fuse.OpenOut) (err error) {
-	if opened.accessMode == unix.O_RDWR && fs.client.IsFencedByLease() { // The daemon has restarted with that method.
+func (p *passthroughFiles) startPassthrough(opened *handle, out *fuse.OpenOut) (err error) {
+	if opened.accessMode == unix.O_RDWR && p.fs.client.IsFencedByLease() { // The daemon has restarted with that method.
 		err = errLeaseFencing
 	} else {
-		opened.backingID, err = fs.backingFiles.Acquire(opened.node.id, opened.descriptor)
+		opened.backingID, err = p.backingFiles.Acquire(opened.node.id, opened.descriptor)
 	}
 	if err != nil {
-		fs.warn(fmt.Sprintf("cannot open inode %d: %v", opened.node.inode, err))
+		p.fs.warn(fmt.Sprintf("cannot open inode %d: %v", opened.node.inode, err))
 		return err
 	}
 	out.OpenFlags, out.BackingID = fuse.FOPEN_PASSTHROUGH, int32(opened.backingID)
@@ -94,12 +101,12 @@ func (h *handle) updateChangeTime() (hasChanged bool) {
 }
 
 // publishMappedStores ends the cached attributes on all nodes, if a store to a mapping of opened may have outdated them.
-func (fs *fileSystem) publishMappedStores(from caller, opened *handle) error {
+func (p *passthroughFiles) publishMappedStores(from caller, opened *handle) error {
 	if opened.backingID == 0 || opened.accessMode != unix.O_RDWR || !opened.updateChangeTime() {
 		return nil
 	}
-	return fs.withLocks(from, func() error {
-		fs.invalidateInode(opened.node, attributesOnly, 0)
+	return p.fs.locks.withLocks(from, func() error {
+		p.fs.notifier.invalidateInode(opened.node, attributesOnly, 0)
 		return nil
 	}, claimData(opened.node, loftlock.EX))
 }

@@ -269,7 +269,7 @@ func (c *pathChange) compareHolders(m move, mayRepeat bool) error {
 	if len(arriving)+len(leaving) == 0 {
 		return nil
 	}
-	flock := c.fs.getResource(flockFamily, m.file, loftlock.Write)
+	flock := c.fs.locks.getResource(flockFamily, m.file, loftlock.Write)
 	if holders, err = c.listPathHolders(flock); err != nil {
 		return err
 	}
@@ -361,7 +361,7 @@ func (c *pathChange) removeWaiters(holders []loftlock.LockEntry, file *node) ([]
 	if len(holders) == 0 || file == nil {
 		return holders, nil
 	}
-	dump, err := c.fs.queryLocks(c.ctx, c.fs.getResource(flockFamily, file, loftlock.Write))
+	dump, err := c.fs.queryLocks(c.ctx, c.fs.locks.getResource(flockFamily, file, loftlock.Write))
 	for _, waiter := range dump.Waiting {
 		holders = removeMatchingHolder(holders, waiter)
 	}

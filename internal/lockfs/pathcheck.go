@@ -58,14 +58,15 @@ func (c *pathCheck) storeResult() {
 }
 
 // hasLockedPath reports whether target has one path, and this node holds each lock that a change of that path needs.
-func (fs *fileSystem) hasLockedPath(target *node) bool {
+func (f *pathHolderFinder) hasLockedPath(target *node) bool {
+	fs := f.fs
 	var names []string
 	fs.mutex.Lock()
 	for ancestor := target; ancestor.parent != nil && len(names) < maxReopenDepth; ancestor = ancestor.parent {
 		names = append(names, ancestor.name)
 	}
 	fs.mutex.Unlock()
-	pins, isPinned := fs.tryPinLocks(claimMeta(target, loftlock.PR))
+	pins, isPinned := fs.locks.tryPinLocks(claimMeta(target, loftlock.PR))
 	defer pins.unpinAll()
 	var stat unix.Statx_t
 	current := fs.root
@@ -74,16 +75,16 @@ func (fs *fileSystem) hasLockedPath(target *node) bool {
 		if current != fs.root {
 			claims = append(claims, claimName(current, loftlock.PR))
 		}
-		directoryPins, isDirectoryPinned := fs.tryPinLocks(claims...)
+		directoryPins, isDirectoryPinned := fs.locks.tryPinLocks(claims...)
 		defer directoryPins.unpinAll()
 		if !isPinned || !isDirectoryPinned {
 			return false
 		}
-		child, err := fs.peekChild(current, name, &stat)
+		child, err := fs.nodes.peekChild(current, name, &stat)
 		if err != nil {
 			return false
 		}
-		defer fs.dropReference(child)
+		defer fs.nodes.dropReference(child)
 		current = child
 	}
 	return current == target && stat.Nlink == 1

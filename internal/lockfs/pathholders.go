@@ -45,10 +45,16 @@ const (
 	pathRecheckInterval = time.Second
 )
 
+// pathHolderFinder finds the path locks that conflict with an advisory lock on a file.
+type pathHolderFinder struct {
+	fs     *fileSystem
+	checks pathCheckCache
+}
+
 // waitForNameHolders returns once no lock on a path of the file conflicts with request.
-func (fs *fileSystem) waitForNameHolders(ctx context.Context, request advisoryRequest) error {
+func (f *pathHolderFinder) waitForNameHolders(ctx context.Context, request advisoryRequest) error {
 	for {
-		name, err := fs.findConflictingName(ctx, request)
+		name, err := f.findConflictingName(ctx, request)
 		switch {
 		case err != nil || name.Name == "":
 			return err
@@ -56,7 +62,7 @@ func (fs *fileSystem) waitForNameHolders(ctx context.Context, request advisoryRe
 			return loftlock.ErrWouldBlock
 		}
 		waitContext, cancel := context.WithTimeout(ctx, pathRecheckInterval)
-		err = fs.probeName(waitContext, name, request.mode, notifyDaemonOfBlocking)
+		err = f.probeName(waitContext, name, request.mode, notifyDaemonOfBlocking)
 		hasExpired := waitContext.Err() != nil && ctx.Err() == nil
 		if cancel(); err != nil && !hasExpired {
 			return err
@@ -65,8 +71,8 @@ func (fs *fileSystem) waitForNameHolders(ctx context.Context, request advisoryRe
 }
 
 // probeName locks name and releases it.
-func (fs *fileSystem) probeName(ctx context.Context, name loftlock.Resource, mode loftlock.Mode, options ...loftlock.Option) error {
-	lock, err := fs.client.Lock(ctx, name, mode, options...)
+func (f *pathHolderFinder) probeName(ctx context.Context, name loftlock.Resource, mode loftlock.Mode, options ...loftlock.Option) error {
+	lock, err := f.fs.client.Lock(ctx, name, mode, options...)
 	if err != nil {
 		return err
 	}
@@ -74,19 +80,20 @@ func (fs *fileSystem) probeName(ctx context.Context, name loftlock.Resource, mod
 }
 
 // findConflictingName returns a name of a path lock that conflicts with request, or the zero value.
-func (fs *fileSystem) findConflictingName(ctx context.Context, request advisoryRequest) (conflict loftlock.Resource, err error) {
-	if fs.pathChecks.hasNoHolders(request.node) {
+func (f *pathHolderFinder) findConflictingName(ctx context.Context, request advisoryRequest) (conflict loftlock.Resource, err error) {
+	fs := f.fs
+	if f.checks.hasNoHolders(request.node) {
 		return conflict, nil
 	}
 	var names []string
 	var listErr error
-	check := fs.pathChecks.startCheck(request.node)
+	check := f.checks.startCheck(request.node)
 	listNames := func() (err error) {
-		check.isCacheable.Store(request.job.fs == nil && fs.hasLockedPath(request.node))
-		names, err = fs.listPathNames(ctx, request.node)
+		check.isCacheable.Store(request.job.fs == nil && f.hasLockedPath(request.node))
+		names, err = f.listPathNames(ctx, request.node)
 		return err
 	}
-	listed := fs.startWithReference(request.node, func() {
+	listed := fs.advisory.startWithReference(request.node, func() {
 		if fs.source.isNFS {
 			listErr = fs.runAsCaller(request.user, listNames)
 		} else {
@@ -108,14 +115,14 @@ func (fs *fileSystem) findConflictingName(ctx context.Context, request advisoryR
 		checks.Go(func() {
 			target := loftlock.Resource{Lockspace: request.resource.Lockspace, Name: name}
 			if targets[index], results[index] = request.job.resolveResource(ctx, target); results[index] == nil {
-				results[index] = fs.checkNameHolders(ctx, request, check, targets[index], names)
+				results[index] = f.checkNameHolders(ctx, request, check, targets[index], names)
 			}
 		})
 	}
 	checks.Wait()
 	for index, err := range results {
 		if errors.Is(err, errIncompleteDump) { // Only a request can tell.
-			err = fs.probeName(ctx, targets[index], request.mode, tryOptions...)
+			err = f.probeName(ctx, targets[index], request.mode, tryOptions...)
 		}
 		if errors.Is(err, loftlock.ErrWouldBlock) {
 			return targets[index], nil
@@ -132,9 +139,9 @@ var errIncompleteDump = errors.New("the list of holders is incomplete")
 // checkNameHolders returns ErrWouldBlock if a holder of name conflicts with request. A process that holds or awaits the
 // flock resource too does not count: it may wait for the caller, and that resource orders the two. Nor does one that
 // waits for another of the file's names, and then has to wait for another owner's flock.
-func (fs *fileSystem) checkNameHolders(ctx context.Context, request advisoryRequest, check *pathCheck, name loftlock.Resource, names []string) error {
+func (f *pathHolderFinder) checkNameHolders(ctx context.Context, request advisoryRequest, check *pathCheck, name loftlock.Resource, names []string) error {
 	for startTime := time.Now(); ; {
-		dump, err := fs.queryLocks(ctx, name)
+		dump, err := f.fs.queryLocks(ctx, name)
 		if err != nil {
 			return err
 		}
@@ -151,11 +158,11 @@ func (fs *fileSystem) checkNameHolders(ctx context.Context, request advisoryRequ
 		default:
 			return nil
 		}
-		flocks, err := fs.queryLocks(ctx, request.resource)
+		flocks, err := f.fs.queryLocks(ctx, request.resource)
 		if err != nil {
 			return err
 		}
-		own := fs.listOwnFlocks(request.node)
+		own := f.listOwnFlocks(request.node)
 		for _, entry := range slices.Concat(flocks.Granted, flocks.Waiting) {
 			if index := slices.Index(own, loftlock.LockEntry{Node: entry.Node, PID: entry.PID, Mode: entry.Mode}); index >= 0 {
 				own = slices.Delete(own, index, index+1)
@@ -163,8 +170,8 @@ func (fs *fileSystem) checkNameHolders(ctx context.Context, request advisoryRequ
 			}
 			holders = removeMatchingHolder(holders, entry)
 		}
-		if len(holders) > 0 && request.mode == loftlock.PR && fs.hasOtherSharedFlock(request, flocks.Granted) {
-			if holders, err = fs.removeWaitingHolders(ctx, holders, name, names); err != nil {
+		if len(holders) > 0 && request.mode == loftlock.PR && f.hasOtherSharedFlock(request, flocks.Granted) {
+			if holders, err = f.removeWaitingHolders(ctx, holders, name, names); err != nil {
 				return err
 			}
 		}
@@ -196,21 +203,21 @@ func removeMatchingHolder(holders []loftlock.LockEntry, entry loftlock.LockEntry
 }
 
 // hasOtherSharedFlock reports whether granted has a shared lock of another owner than that of request.
-func (fs *fileSystem) hasOtherSharedFlock(request advisoryRequest, granted []loftlock.LockEntry) bool {
-	isHolder, _ := fs.advisory.findHolder(request.node, request.owner)
+func (f *pathHolderFinder) hasOtherSharedFlock(request advisoryRequest, granted []loftlock.LockEntry) bool {
+	isHolder, _ := f.fs.advisory.findHolder(request.node, request.owner)
 	shared := slices.DeleteFunc(slices.Clone(granted), func(flock loftlock.LockEntry) bool { return flock.Mode != loftlock.PR })
 	return len(shared) > 1 || len(shared) == 1 && !isHolder
 }
 
 // removeWaitingHolders removes the holders of held that wait for another of names.
-func (fs *fileSystem) removeWaitingHolders(
+func (f *pathHolderFinder) removeWaitingHolders(
 	ctx context.Context, holders []loftlock.LockEntry, held loftlock.Resource, names []string,
 ) ([]loftlock.LockEntry, error) {
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		if name == held.Name {
 			continue
 		}
-		dump, err := fs.queryLocks(ctx, loftlock.Resource{Lockspace: held.Lockspace, Name: name})
+		dump, err := f.fs.queryLocks(ctx, loftlock.Resource{Lockspace: held.Lockspace, Name: name})
 		if err != nil {
 			return nil, err
 		}
@@ -222,7 +229,8 @@ func (fs *fileSystem) removeWaitingHolders(
 }
 
 // listOwnFlocks returns the node, process and mode of each flock that this mount holds or requests on target.
-func (fs *fileSystem) listOwnFlocks(target *node) (entries []loftlock.LockEntry) {
+func (f *pathHolderFinder) listOwnFlocks(target *node) (entries []loftlock.LockEntry) {
+	fs := f.fs
 	ownNode := fs.client.Node()
 	fs.advisory.mutex.Lock()
 	defer fs.advisory.mutex.Unlock()
@@ -237,13 +245,14 @@ func (fs *fileSystem) listOwnFlocks(target *node) (entries []loftlock.LockEntry)
 }
 
 // listPathNames returns the names of which a path lock on target holds at least one.
-func (fs *fileSystem) listPathNames(ctx context.Context, target *node) (names []string, err error) {
+func (f *pathHolderFinder) listPathNames(ctx context.Context, target *node) (names []string, err error) {
+	fs := f.fs
 	fs.mutex.Lock()
 	lastPath, entryName := target.buildPath(), formatEntryName(target.parent.inode, target.name)
 	fs.mutex.Unlock()
 	var stat unix.Statx_t
 	if fs.source.isNFS { // The pin makes the link count current.
-		pin, err := fs.waitForPin(ctx, claimMeta(target, loftlock.PR))
+		pin, err := fs.locks.waitForPin(ctx, claimMeta(target, loftlock.PR))
 		if err != nil {
 			return nil, err
 		}
@@ -253,11 +262,11 @@ func (fs *fileSystem) listPathNames(ctx context.Context, target *node) (names []
 		return nil, err
 	}
 	unknownLinkCount := int(stat.Nlink)
-	if isLink, isKnown := fs.examinePath(ctx, lastPath, target); isLink || !isKnown {
+	if isLink, isKnown := f.examinePath(ctx, lastPath, target); isLink || !isKnown {
 		names = []string{entryName}
 	} else {
 		var parentInode uint64
-		if lastPath, parentInode = fs.findCurrentPath(ctx, target); lastPath != "" {
+		if lastPath, parentInode = f.findCurrentPath(ctx, target); lastPath != "" {
 			names = []string{formatEntryName(parentInode, path.Base(lastPath))}
 		}
 	}
@@ -268,7 +277,7 @@ func (fs *fileSystem) listPathNames(ctx context.Context, target *node) (names []
 	if unknownLinkCount <= 0 {
 		return names, ctx.Err()
 	}
-	links, err := fs.findLockedLinks(ctx, target, time.Unix(stat.Ctime.Sec, 0))
+	links, err := f.findLockedLinks(ctx, target, time.Unix(stat.Ctime.Sec, 0))
 	return append(names, links...), err
 }
 
@@ -290,18 +299,18 @@ func (n *node) buildPath() (result string) {
 
 // findCurrentPath returns the path of target from the mount's root as this machine's kernel knows it, and the inode number of its
 // directory, if that path is still valid. Otherwise it returns the empty string.
-func (fs *fileSystem) findCurrentPath(ctx context.Context, target *node) (current string, parentInode uint64) {
-	root, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", fs.source.descriptor)) // examinePath rejects a wrong result.
+func (f *pathHolderFinder) findCurrentPath(ctx context.Context, target *node) (current string, parentInode uint64) {
+	root, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", f.fs.source.descriptor)) // examinePath rejects a wrong result.
 	for previous := ""; ctx.Err() == nil; previous = current {
 		current, _ = os.Readlink(target.getPath())
 		if current = path.Join("/", strings.TrimPrefix(current, root)); current == previous {
 			break
 		}
-		parentInode, err := fs.source.root.inode, error(nil)
+		parentInode, err := f.fs.source.root.inode, error(nil)
 		if directory := path.Dir(current); directory != "/" {
-			parentInode, err = fs.lookUpInode(ctx, directory[1:])
+			parentInode, err = f.lookUpInode(ctx, directory[1:])
 		}
-		if isLink, _ := fs.examinePath(ctx, current, target); isLink && err == nil {
+		if isLink, _ := f.examinePath(ctx, current, target); isLink && err == nil {
 			return current, parentInode
 		}
 	}
@@ -309,20 +318,21 @@ func (fs *fileSystem) findCurrentPath(ctx context.Context, target *node) (curren
 }
 
 // isEntryOf reports whether entryName, a name of entryFamily, leads to target through a directory that the mount knows.
-func (fs *fileSystem) isEntryOf(ctx context.Context, entryName string, target *node) bool {
+func (f *pathHolderFinder) isEntryOf(ctx context.Context, entryName string, target *node) bool {
+	fs := f.fs
 	fs.mutex.Lock()
-	parent, name := fs.nodesByInode[mountlink.ParseInode(path.Dir(entryName))], path.Base(entryName)
+	parent, name := fs.nodes.byInode[mountlink.ParseInode(path.Dir(entryName))], path.Base(entryName)
 	isLastKnown := parent == target.parent && name == target.name
 	fs.mutex.Unlock()
 	if parent == nil || !parent.isDirectory() {
 		return false
 	}
-	if fs.referenceWithDescriptor(parent, 0) != nil { // Only root can tell a removed directory from a moved one.
+	if fs.nodes.referenceWithDescriptor(parent, 0) != nil { // Only root can tell a removed directory from a moved one.
 		return isLastKnown && fs.owner.Uid != 0
 	}
-	defer fs.dropReference(parent)
+	defer fs.nodes.dropReference(parent)
 	if fs.source.isNFS {
-		pin, err := fs.waitForPin(ctx, claimMeta(parent, loftlock.PR))
+		pin, err := fs.locks.waitForPin(ctx, claimMeta(parent, loftlock.PR))
 		if err != nil {
 			return false // The directory is removed, or ctx has ended.
 		}
@@ -334,7 +344,8 @@ func (fs *fileSystem) isEntryOf(ctx context.Context, entryName string, target *n
 }
 
 // findLockedLinks searches all path locks of the lockspace for those that may lead to target.
-func (fs *fileSystem) findLockedLinks(ctx context.Context, target *node, changeTime time.Time) (names []string, err error) {
+func (f *pathHolderFinder) findLockedLinks(ctx context.Context, target *node, changeTime time.Time) (names []string, err error) {
+	fs := f.fs
 	search := linksearch.Search{Client: fs.client, ChangeTime: changeTime, ReadDirectory: fs.readNamedDirectory}
 	search.Roots = []string{sourceFamily + path.Clean(fs.source.pathInFileSystem)}
 	listHolders := func(family string) ([]loftlock.ListedLock, error) {
@@ -352,14 +363,14 @@ func (fs *fileSystem) findLockedLinks(ctx context.Context, target *node, changeT
 				continue
 			}
 			relativePath, _ := filepath.Rel(mountRoot, holder.Name[len(family):]) // Both are absolute.
-			if isLink, isKnown := fs.examinePath(ctx, relativePath, target); isLink || !isKnown && search.MayHaveLinked(holder) {
+			if isLink, isKnown := f.examinePath(ctx, relativePath, target); isLink || !isKnown && search.MayHaveLinked(holder) {
 				names = append(names, holder.Name)
 			}
 		}
 	}
 	holders, err := listHolders(entryFamily)
 	for _, holder := range holders {
-		if holder.ConcealedCount == 0 && fs.isEntryOf(ctx, holder.Name, target) {
+		if holder.ConcealedCount == 0 && f.isEntryOf(ctx, holder.Name, target) {
 			names = append(names, holder.Name)
 		}
 	}
@@ -367,12 +378,12 @@ func (fs *fileSystem) findLockedLinks(ctx context.Context, target *node, changeT
 }
 
 // examinePath reports whether pathInMount leads to target.
-func (fs *fileSystem) examinePath(ctx context.Context, pathInMount string, target *node) (isLink, isKnown bool) {
+func (f *pathHolderFinder) examinePath(ctx context.Context, pathInMount string, target *node) (isLink, isKnown bool) {
 	relativePath := path.Join(".", pathInMount)
-	if relativePath == "." || !fs.source.canReach(relativePath) {
+	if relativePath == "." || !f.fs.source.canReach(relativePath) {
 		return false, relativePath == "."
 	}
-	inode, err := fs.lookUpInode(ctx, relativePath)
+	inode, err := f.lookUpInode(ctx, relativePath)
 	if errno, isErrno := errors.AsType[unix.Errno](err); isErrno {
 		return false, slices.Contains([]unix.Errno{unix.ENOENT, unix.ENOTDIR, unix.ELOOP, unix.ENAMETOOLONG, unix.EXDEV, unix.EINVAL}, errno)
 	}
@@ -392,7 +403,8 @@ func (s *source) canReach(relativePath string) bool {
 }
 
 // lookUpInode returns the inode number of relativePath, which is clean and starts at the mount's root.
-func (fs *fileSystem) lookUpInode(ctx context.Context, relativePath string) (uint64, error) {
+func (f *pathHolderFinder) lookUpInode(ctx context.Context, relativePath string) (uint64, error) {
+	fs := f.fs
 	var stat unix.Statx_t
 	if !fs.source.isNFS { // The answer is current without a lock.
 		descriptor, err := unix.Openat2(fs.source.descriptor, relativePath, &unix.OpenHow{Flags: pathFlags, Resolve: unix.RESOLVE_NO_SYMLINKS})
@@ -402,7 +414,7 @@ func (fs *fileSystem) lookUpInode(ctx context.Context, relativePath string) (uin
 		}
 		return stat.Ino, err
 	}
-	current, err := fs.referenceNode(fs.root.id)
+	current, err := fs.nodes.referenceNode(fs.root.id)
 	for name := range strings.SplitSeq(relativePath, "/") {
 		if err != nil {
 			break
@@ -411,14 +423,14 @@ func (fs *fileSystem) lookUpInode(ctx context.Context, relativePath string) (uin
 		var pin lockcache.Pin
 		if !parent.isDirectory() {
 			err = unix.ENOTDIR
-		} else if pin, err = fs.waitForPin(ctx, claimMeta(parent, loftlock.PR)); err == nil {
-			current, err = fs.findChild(parent, name, &stat)
+		} else if pin, err = fs.locks.waitForPin(ctx, claimMeta(parent, loftlock.PR)); err == nil {
+			current, err = fs.nodes.findChild(parent, name, &stat)
 			pin.Unpin()
 		}
-		fs.dropReference(parent)
+		fs.nodes.dropReference(parent)
 	}
 	if err == nil {
-		fs.dropReference(current)
+		fs.nodes.dropReference(current)
 	}
 	return stat.Ino, err
 }

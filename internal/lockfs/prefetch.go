@@ -16,24 +16,25 @@ const prefetchFrameCount = 2
 // prefetchNextFrames requests the read locks of the files that follow name in
 // parent, so that playback does not wait for a round trip per frame. It uses
 // try-locks, which do not disturb a node that is writing those frames.
-func (fs *fileSystem) prefetchNextFrames(parent *node, name string) {
+func (p *scanPrefetcher) prefetchNextFrames(parent *node, name string) {
 	name, isFrame := getNextFrameName(name)
-	if !isFrame || fs.scans.isScanning(parent) || fs.referenceWithDescriptor(parent, 0) != nil {
+	if !isFrame || p.isScanning(parent) || p.fs.nodes.referenceWithDescriptor(parent, 0) != nil {
 		return
 	}
-	defer fs.dropReference(parent)
+	defer p.fs.nodes.dropReference(parent)
 	var names []string
 	for range prefetchFrameCount {
 		names = append(names, name)
 		name, _ = getNextFrameName(name)
 	}
-	fs.prefetchFiles(parent, names, true, nil)
+	p.prefetchFiles(parent, names, true, nil)
 }
 
 // prefetchFiles sends try-locks for the lookups of names in parent, and if willOpen also for reading the files. It stops at
 // a missing name, or if the lock of parent is not cached. The caller has a reference to parent. user is set in a scan, whose thread acts as that user.
-func (fs *fileSystem) prefetchFiles(parent *node, names []string, willOpen bool, user *credentials) (isComplete bool) {
-	pins, isPinned := fs.tryPinLocks(claimMeta(parent, loftlock.CR))
+func (p *scanPrefetcher) prefetchFiles(parent *node, names []string, willOpen bool, user *credentials) (isComplete bool) {
+	fs := p.fs
+	pins, isPinned := fs.locks.tryPinLocks(claimMeta(parent, loftlock.CR))
 	if !isPinned {
 		return false
 	}
@@ -45,36 +46,36 @@ func (fs *fileSystem) prefetchFiles(parent *node, names []string, willOpen bool,
 		if fs.source.isHiddenName(name) {
 			continue
 		}
-		child, err := fs.peekChild(parent, name, new(unix.Statx_t))
+		child, err := fs.nodes.peekChild(parent, name, new(unix.Statx_t))
 		if isComplete = err == nil; !isComplete {
 			break
 		}
-		defer fs.dropReference(child)
+		defer fs.nodes.dropReference(child)
 		if child.isDirectory() && user != nil {
 			fs.moves.startWatch(child, *user) // Its first lookup would wait for that.
 		}
-		if claims = fs.appendLookupClaims(claims, parent, child); willOpen && child.isRegular() {
+		if claims = p.appendLookupClaims(claims, parent, child); willOpen && child.isRegular() {
 			claims = append(claims, claimOpen(child, false))
 		}
 		children = append(children, child)
 	}
-	fs.requestLocks(claims, (*lockcache.Entry).Prefetch)
+	fs.locks.requestLocks(claims, (*lockcache.Entry).Prefetch)
 	for _, child := range children {
 		switch {
 		case user == nil:
-		case child.isDirectory() && (willOpen || fs.scans.isRemoteSite.Load()):
-			go fs.gate.runTask(func() { fs.prefetchAccessLocks(child) })
+		case child.isDirectory() && (willOpen || p.isRemoteSite.Load()):
+			go fs.gate.runTask(func() { p.prefetchAccessLocks(child) })
 		case !child.isDirectory() && fs.source.isNFS:
-			fs.startWithReference(child, func() { fs.prefetchAttributes(child, *user) })
+			fs.advisory.startWithReference(child, func() { p.prefetchAttributes(child, *user) })
 		}
 	}
 	return isComplete
 }
 
 // appendLookupClaims appends the locks that a lookup of child would request, and keeps child cached until that lookup.
-func (fs *fileSystem) appendLookupClaims(claims []claim, parent, child *node) []claim {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
+func (p *scanPrefetcher) appendLookupClaims(claims []claim, parent, child *node) []claim {
+	p.fs.mutex.Lock()
+	defer p.fs.mutex.Unlock()
 	if child.isPrefetched = child.lookupCount == 0; !isEntryContended(parent, child) {
 		claims = append(claims, claimName(child, loftlock.PR))
 	}
@@ -82,7 +83,8 @@ func (fs *fileSystem) appendLookupClaims(claims []claim, parent, child *node) []
 }
 
 // prefetchAccessLocks caches the access locks with which a program lists directory and reads its files.
-func (fs *fileSystem) prefetchAccessLocks(directory *node) {
+func (p *scanPrefetcher) prefetchAccessLocks(directory *node) {
+	fs := p.fs
 	call := accessCall{enforcer: &enforcer{fileSystem: fs}}
 	fs.mutex.Lock()
 	call.addFile(entryName{directory, "."})
@@ -95,25 +97,26 @@ func (fs *fileSystem) prefetchAccessLocks(directory *node) {
 }
 
 // prefetchAttributes fetches from an NFS server what the lookup and the permission check of file need, once its locks have arrived.
-func (fs *fileSystem) prefetchAttributes(file *node, user credentials) {
+func (p *scanPrefetcher) prefetchAttributes(file *node, user credentials) {
+	fs := p.fs
 	if file.getTrust() != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(fs.lifetime, scanTimeout)
 	defer cancel()
 	select {
-	case fs.scans.fetchSemaphore <- struct{}{}:
-		defer func() { <-fs.scans.fetchSemaphore }()
+	case p.fetchSemaphore <- struct{}{}:
+		defer func() { <-p.fetchSemaphore }()
 	case <-ctx.Done():
 		return
 	}
 	claims := claimAttributes(file)
 	for _, required := range claims {
-		fs.getLock(required.lockKey).WaitForRequest(ctx)
+		fs.locks.getLock(required.lockKey).WaitForRequest(ctx)
 	}
 	fs.gate.runTask(func() {
 		_ = user.run(func() error { // The program's own requests report any failure.
-			pins, isPinned := fs.tryPinLocks(claims...)
+			pins, isPinned := fs.locks.tryPinLocks(claims...)
 			defer pins.unpinAll()
 			if !isPinned || !file.isRegular() {
 				return nil

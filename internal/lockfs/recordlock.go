@@ -22,78 +22,78 @@ func (o advisoryOwner) getDeadlockOption() loftlock.Option {
 	return loftlock.WithOwner(uint32(o.id ^ o.id>>32))
 }
 
-func (fs *fileSystem) newRangeOwner(request advisoryRequest, state *advisoryLock) *loftlock.RangeOwner {
+func (t *advisoryTable) newRangeOwner(request advisoryRequest, state *advisoryLock) *loftlock.RangeOwner {
 	return state.session.client.NewRangeOwner(request.resource, loftlock.RangeOwnerConfig{
 		ID: state.rangeOwnerID,
 		Options: []loftlock.Option{
 			notifyDaemonOfBlocking, loftlock.InlineNotifications(),
 			state.owner.getDeadlockOption(),
 		},
-		OnChange: func(added, removed []loftlock.HeldRange) { fs.recordRangeChange(state, added, removed) },
+		OnChange: func(added, removed []loftlock.HeldRange) { t.recordRangeChange(state, added, removed) },
 	})
 }
 
-func (fs *fileSystem) recordRangeChange(state *advisoryLock, added, removed []loftlock.HeldRange) {
+func (t *advisoryTable) recordRangeChange(state *advisoryLock, added, removed []loftlock.HeldRange) {
 	hasLock := func(ranges []loftlock.HeldRange, lock *loftlock.Lock) bool {
 		return slices.ContainsFunc(ranges, func(held loftlock.HeldRange) bool { return held.Lock == lock })
 	}
-	fs.advisory.mutex.Lock()
-	defer fs.advisory.mutex.Unlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	for _, held := range added {
 		if !hasLock(removed, held.Lock) {
-			state.linkErr = fs.sendRetain(state, held.Lock)
+			state.linkErr = t.sendRetain(state, held.Lock)
 		}
 	}
 	for _, held := range removed {
 		if !hasLock(added, held.Lock) {
-			fs.sendForget(state, held.Lock)
+			t.sendForget(state, held.Lock)
 		}
 	}
 	state.heldCount += len(added) - len(removed)
-	fs.advisory.heldCount += len(added) - len(removed)
+	t.heldCount += len(added) - len(removed)
 	if containsWALIndexByte(removed) && !containsWALIndexByte(added) {
 		state.usesWALIndex = false
 	}
 }
 
 // setRecordLock locks or unlocks the bytes of request. The session of state is connected.
-func (fs *fileSystem) setRecordLock(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
-	fs.advisory.mutex.Lock()
+func (t *advisoryTable) setRecordLock(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
+	t.mutex.Lock()
 	if state.ranges == nil {
-		state.ranges = fs.newRangeOwner(request, state)
+		state.ranges = t.newRangeOwner(request, state)
 	}
 	state.handleID = request.handleID
-	fs.advisory.mutex.Unlock()
+	t.mutex.Unlock()
 	switch {
 	case request.mode == loftlock.NoMode:
-		return fs.unlockRange(ctx, state, request.bytes)
-	case fs.isLMDBOpenRequest(request):
-		return fs.joinLMDBUsers(ctx, request, state)
-	case fs.isWALIndexRequest(request):
-		return fs.lockWALIndex(ctx, request, state)
+		return t.unlockRange(ctx, state, request.bytes)
+	case t.isLMDBOpenRequest(request):
+		return t.joinLMDBUsers(ctx, request, state)
+	case t.isWALIndexRequest(request):
+		return t.lockWALIndex(ctx, request, state)
 	}
-	return fs.acquireRecordLock(ctx, request, state)
+	return t.acquireRecordLock(ctx, request, state)
 }
 
-func (fs *fileSystem) acquireRecordLock(ctx context.Context, request advisoryRequest, state *advisoryLock) (err error) {
+func (t *advisoryTable) acquireRecordLock(ctx context.Context, request advisoryRequest, state *advisoryLock) (err error) {
 	acquire := func(ctx context.Context, options ...loftlock.Option) (*loftlock.Lock, error) {
 		return nil, state.ranges.Lock(ctx, request.bytes, request.mode, options...)
 	}
-	isHolder, _ := fs.advisory.findHolder(request.node, request.owner)
+	isHolder, _ := t.findHolder(request.node, request.owner)
 	if isHolder && request.isBlocking && request.conflictsWithAll() {
-		err = fs.waitForUpgrade(ctx, request, state, acquire)
+		err = t.waitForUpgrade(ctx, request, state, acquire)
 	} else {
-		_, err = fs.acquireIgnoringWaiters(ctx, request, acquire)
+		_, err = t.acquireIgnoringWaiters(ctx, request, acquire)
 	}
-	fs.advisory.mutex.Lock()
-	defer fs.advisory.mutex.Unlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	return errors.Join(err, state.linkErr)
 }
 
 // isOFDHolder reports whether request is known to be an F_OFD_SETLKW whose open file holds a range. Linux finds no deadlock
 // through such a request. FUSE does not tell it from F_SETLKW, so the command is read from the caller.
-func (fs *fileSystem) isOFDHolder(request advisoryRequest) bool {
-	if isHolder, _ := fs.advisory.findHolder(request.node, request.owner); !isHolder || request.owner.isFlock {
+func (t *advisoryTable) isOFDHolder(request advisoryRequest) bool {
+	if isHolder, _ := t.findHolder(request.node, request.owner); !isHolder || request.owner.isFlock {
 		return false
 	}
 	number, arguments, isKnown := callerinfo.ReadCallArguments(request.from.threadID)
@@ -102,21 +102,21 @@ func (fs *fileSystem) isOFDHolder(request advisoryRequest) bool {
 
 // waitForUpgrade locks the whole file in EX for an owner that holds a range. Two owners that wait for that deadlock.
 // The first takes the file's upgrade lock, so that the second fails at once and not after the deadlock timeout.
-func (fs *fileSystem) waitForUpgrade(
+func (t *advisoryTable) waitForUpgrade(
 	ctx context.Context, request advisoryRequest, state *advisoryLock, acquire acquireFunction,
 ) error {
 	if _, err := acquire(ctx, tryOptions...); !errors.Is(err, loftlock.ErrWouldBlock) {
 		return err
 	}
 	waitForGrant := func() error {
-		_, err := fs.waitInQueue(ctx, request, acquire)
+		_, err := t.waitInQueue(ctx, request, acquire)
 		return err
 	}
-	if fs.isOFDHolder(request) {
+	if t.isOFDHolder(request) {
 		return waitForGrant()
 	}
 	// As a range lock, it does not conflict with that of another thread of the owner.
-	upgrade, err := state.session.client.TryLock(ctx, fs.getResource(upgradeFamily, request.node, loftlock.Write),
+	upgrade, err := state.session.client.TryLock(ctx, t.fs.locks.getResource(upgradeFamily, request.node, loftlock.Write),
 		loftlock.EX, loftlock.WithRange(wholeFile, state.rangeOwnerID))
 	if errors.Is(err, loftlock.ErrWouldBlock) {
 		return loftlock.ErrDeadlock
@@ -125,45 +125,45 @@ func (fs *fileSystem) waitForUpgrade(
 		return err
 	}
 	defer upgrade.Unlock(ctx) //nolint:errcheck // After any error the lock is released or lost.
-	defer fs.registerUpgrade(ctx, state, upgrade)()
+	defer t.registerUpgrade(ctx, state, upgrade)()
 	request.restarted = nil // A reservation would outlast the upgrade lock.
 	return waitForGrant()
 }
 
 // registerUpgrade makes the end of the owner's last range release upgrade, until unregister.
-func (fs *fileSystem) registerUpgrade(ctx context.Context, state *advisoryLock, upgrade *loftlock.Lock) (unregister func()) {
-	fs.advisory.mutex.Lock()
+func (t *advisoryTable) registerUpgrade(ctx context.Context, state *advisoryLock, upgrade *loftlock.Lock) (unregister func()) {
+	t.mutex.Lock()
 	state.upgrades = append(state.upgrades, upgrade)
-	fs.advisory.mutex.Unlock()
-	fs.releaseObsoleteUpgrades(ctx, state)
+	t.mutex.Unlock()
+	t.releaseObsoleteUpgrades(ctx, state)
 	return func() {
-		fs.advisory.mutex.Lock()
-		defer fs.advisory.mutex.Unlock()
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
 		state.upgrades = slices.DeleteFunc(state.upgrades, func(other *loftlock.Lock) bool { return other == upgrade })
 	}
 }
 
 // releaseObsoleteUpgrades releases the upgrade locks of an owner that has no range, and so blocks no other upgrade.
-func (fs *fileSystem) releaseObsoleteUpgrades(ctx context.Context, state *advisoryLock) {
+func (t *advisoryTable) releaseObsoleteUpgrades(ctx context.Context, state *advisoryLock) {
 	var obsolete []*loftlock.Lock
-	fs.advisory.mutex.Lock()
+	t.mutex.Lock()
 	if state.heldCount == 0 {
 		obsolete, state.upgrades = state.upgrades, nil
 	}
-	fs.advisory.mutex.Unlock()
+	t.mutex.Unlock()
 	for _, upgrade := range obsolete {
 		_ = upgrade.Unlock(ctx) // After any error the lock is released or lost.
 	}
 }
 
-func (fs *fileSystem) unlockRange(ctx context.Context, state *advisoryLock, bytes loftlock.Range) error {
-	defer fs.releaseObsoleteUpgrades(ctx, state)
+func (t *advisoryTable) unlockRange(ctx context.Context, state *advisoryLock, bytes loftlock.Range) error {
+	defer t.releaseObsoleteUpgrades(ctx, state)
 	return state.ranges.Unlock(ctx, bytes)
 }
 
 // GetLk implements fuse.RawFileSystem. It reports the process ID only of a holder on this node.
 func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
-	request := fs.decodeAdvisoryRequest(cancel, in, false)
+	request := fs.advisory.decodeAdvisoryRequest(cancel, in, false)
 	if request.mode == loftlock.NoMode { // F_OFD_GETLK with F_UNLCK, which Linux before 6.6 also refuses
 		return fuse.EINVAL
 	}
@@ -171,8 +171,8 @@ func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkO
 	ctx, stop := request.from.newContext(fs.lifetime, false)
 	defer stop()
 	var holder *loftlock.LockEntry
-	err := fs.tryTwice(ctx, request, func() (err error) {
-		if holder, err = fs.findRecordConflict(ctx, request); holder != nil {
+	err := fs.advisory.tryTwice(ctx, request, func() (err error) {
+		if holder, err = fs.advisory.findRecordConflict(ctx, request); holder != nil {
 			return loftlock.ErrWouldBlock
 		}
 		return err
@@ -192,13 +192,13 @@ func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkO
 }
 
 // findRecordConflict returns the lowest range of another owner that conflicts with request, or nil.
-func (fs *fileSystem) findRecordConflict(ctx context.Context, request advisoryRequest) (holder *loftlock.LockEntry, err error) {
-	owner := fs.client.NewRangeOwner(request.resource, loftlock.RangeOwnerConfig{ID: 1}) // It holds no range.
-	for _, state := range fs.referenceHolders(request.node, request.owner.owns) {
-		defer fs.dropAdvisoryLock(state)
+func (t *advisoryTable) findRecordConflict(ctx context.Context, request advisoryRequest) (holder *loftlock.LockEntry, err error) {
+	owner := t.fs.client.NewRangeOwner(request.resource, loftlock.RangeOwnerConfig{ID: 1}) // It holds no range.
+	for _, state := range t.referenceHolders(request.node, request.owner.owns) {
+		defer t.dropAdvisoryLock(state)
 		owner = state.ranges
 	}
-	err = fs.runQuery(ctx, func() (err error) {
+	err = t.fs.runQuery(ctx, func() (err error) {
 		holder, err = owner.FindConflict(ctx, request.bytes, request.mode)
 		return err
 	})
@@ -206,10 +206,10 @@ func (fs *fileSystem) findRecordConflict(ctx context.Context, request advisoryRe
 }
 
 // isDowngrade reports whether request is for a shared record lock on bytes that its owner holds.
-func (fs *fileSystem) isDowngrade(request advisoryRequest, state *advisoryLock) bool {
-	fs.advisory.mutex.Lock()
+func (t *advisoryTable) isDowngrade(request advisoryRequest, state *advisoryLock) bool {
+	t.mutex.Lock()
 	owner := state.ranges
-	fs.advisory.mutex.Unlock()
+	t.mutex.Unlock()
 	return owner != nil && request.mode == loftlock.PR &&
 		slices.ContainsFunc(owner.ListRanges(), func(held loftlock.HeldRange) bool { return held.Contains(request.bytes) })
 }

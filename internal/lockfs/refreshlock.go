@@ -15,19 +15,20 @@ import (
 // remoteRefreshTimeout bounds that wait. A node with dirty pages cannot release the write lock during a truncation.
 const remoteRefreshTimeout = 2 * time.Second
 
-func (fs *fileSystem) getRefreshResource(target *node) loftlock.Resource {
-	return fs.getResource(sizeFamily, target, loftlock.Meta)
+func (s *sizeSynchronizer) getRefreshResource(target *node) loftlock.Resource {
+	return s.fs.locks.getResource(sizeFamily, target, loftlock.Meta)
 }
 
 // announceRefreshes takes the refresh lock of target if a refresh is unfinished. It precedes the release of the write
 // lock or of the size barrier.
-func (fs *fileSystem) announceRefreshes(target *node) {
+func (s *sizeSynchronizer) announceRefreshes(target *node) {
+	fs := s.fs
 	if target.size.refreshCount.Load() == 0 {
 		return
 	}
 	announced := make(chan struct{})
 	go fs.gate.runCounted(true, func() {
-		lock, err := fs.client.Lock(fs.lifetime, fs.getRefreshResource(target), loftlock.PR)
+		lock, err := fs.client.Lock(fs.lifetime, s.getRefreshResource(target), loftlock.PR)
 		if close(announced); err != nil {
 			return // endOutdatedRefreshes still protects the data.
 		}
@@ -41,12 +42,12 @@ func (fs *fileSystem) announceRefreshes(target *node) {
 
 // pinForGrowth returns the result of pinData, which pins the write lock of target in EX, once the file may grow to end.
 // Each earlier pin is passed to unpin.
-func (fs *fileSystem) pinForGrowth(
+func (s *sizeSynchronizer) pinForGrowth(
 	target *node, end uint64, pinData func() (lockcache.Pin, error), unpin func(lockcache.Pin),
 ) (lockcache.Pin, error) {
 	for deadline := (time.Time{}); ; time.Sleep(sizeRetryInterval) {
 		pin, err := pinData()
-		if err != nil || !fs.outgrowsRefresh(target, pin, end) {
+		if err != nil || !s.outgrowsRefresh(target, pin, end) {
 			return pin, err
 		}
 		if deadline.IsZero() {
@@ -59,14 +60,15 @@ func (fs *fileSystem) pinForGrowth(
 }
 
 // pinDataForGrowth is pinForGrowth for an ordinary claim.
-func (fs *fileSystem) pinDataForGrowth(from caller, target *node, end uint64) (lockcache.Pin, error) {
-	return fs.pinForGrowth(target, end, func() (lockcache.Pin, error) {
-		return fs.pinLock(from, claimData(target, loftlock.EX))
+func (s *sizeSynchronizer) pinDataForGrowth(from caller, target *node, end uint64) (lockcache.Pin, error) {
+	return s.pinForGrowth(target, end, func() (lockcache.Pin, error) {
+		return s.fs.pinLock(from, claimData(target, loftlock.EX))
 	}, lockcache.Pin.Unpin)
 }
 
 // outgrowsRefresh reports whether end is past the size of target while a node holds its refresh lock.
-func (fs *fileSystem) outgrowsRefresh(target *node, pin lockcache.Pin, end uint64) bool {
+func (s *sizeSynchronizer) outgrowsRefresh(target *node, pin lockcache.Pin, end uint64) bool {
+	fs := s.fs
 	fs.mutex.Lock()
 	isUnshared := target.sizeBarrier.unsubscribedGrant == pin.Sequence()
 	fs.mutex.Unlock()
@@ -74,10 +76,10 @@ func (fs *fileSystem) outgrowsRefresh(target *node, pin lockcache.Pin, end uint6
 		return false
 	}
 	if size, err := fs.readSizeForWrite(target, pin); err != nil || end <= size ||
-		target.size.refreshCount.Load() == 0 && !fs.mayHaveSizeSubscriber(target, pin) {
+		target.size.refreshCount.Load() == 0 && !s.mayHaveSizeSubscriber(target, pin) {
 		return false
 	}
-	lock, err := fs.client.TryLock(fs.lifetime, fs.getRefreshResource(target), loftlock.EX)
+	lock, err := fs.client.TryLock(fs.lifetime, s.getRefreshResource(target), loftlock.EX)
 	if err == nil {
 		_ = lock.UnlockAsync() // It fails only if the lock is lost.
 	}

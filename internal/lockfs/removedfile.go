@@ -23,11 +23,23 @@ const (
 	minSpaceTimeout, maxSpaceTimeout, fullSourceTimeout = 100 * time.Millisecond, 2 * time.Second, 30 * time.Second
 )
 
+// removalTracker follows the removed files whose inodes or space are still in use.
+type removalTracker struct {
+	fs *fileSystem
+
+	// fileSystem.mutex guards the fields below.
+	// retainedInodes maps each descriptor of retainLockedInode to the flock resource of its file.
+	retainedInodes map[int]loftlock.Resource
+	// lastRemovalTime is that of the last watchRemoval, and fullSourceTime the end of the last wait for space that failed.
+	lastRemovalTime, fullSourceTime time.Time
+}
+
 // prepareRemoteRemoval precedes the release of a lock under which another node may remove target. It reopens the
 // descriptor of an idle file, without which the source would free the inode.
-func (fs *fileSystem) prepareRemoteRemoval(target *node) {
+func (t *removalTracker) prepareRemoteRemoval(target *node) {
+	fs := t.fs
 	fs.mutex.Lock()
-	fs.watchRemoval(target)
+	t.watchRemoval(target)
 	isKnown := target.lookupCount > 0
 	fs.mutex.Unlock()
 	if !isKnown || fs.source.isNFS || target.isDirectory() {
@@ -36,11 +48,11 @@ func (fs *fileSystem) prepareRemoteRemoval(target *node) {
 	finished := make(chan struct{})
 	go fs.gate.runCounted(true, func() {
 		defer close(finished)
-		if fs.referenceWithDescriptor(target, 0) == nil {
-			defer fs.dropReference(target)
+		if fs.nodes.referenceWithDescriptor(target, 0) == nil {
+			defer fs.nodes.dropReference(target)
 			fs.mutex.Lock()
 			defer fs.mutex.Unlock()
-			fs.watchRemoval(target)
+			t.watchRemoval(target)
 		}
 	})
 	select {
@@ -50,19 +62,20 @@ func (fs *fileSystem) prepareRemoteRemoval(target *node) {
 }
 
 // watchRemoval follows an event that may remove the last name of target, or its last handle. It needs the mutex.
-func (fs *fileSystem) watchRemoval(target *node) {
-	if fs.source.isNFS || target.isDirectory() || target.descriptor == noDescriptor {
+func (t *removalTracker) watchRemoval(target *node) {
+	if t.fs.source.isNFS || target.isDirectory() || target.descriptor == noDescriptor {
 		return // NFS has hiddenFiles.
 	}
-	fs.lastRemovalTime = time.Now()
-	if target.removalTime = fs.lastRemovalTime; target.removalTimer == nil {
-		target.removalTimer = time.AfterFunc(minRemovalCheckInterval, func() { fs.gate.runTask(func() { fs.checkRemoval(target) }) })
+	t.lastRemovalTime = time.Now()
+	if target.removalTime = t.lastRemovalTime; target.removalTimer == nil {
+		target.removalTimer = time.AfterFunc(minRemovalCheckInterval, func() { t.fs.gate.runTask(func() { t.checkRemoval(target) }) })
 	}
 	target.removalTimer.Reset(minRemovalCheckInterval)
 }
 
 // checkRemoval repeats itself at growing intervals for descriptorTimeout, or until a pruned file is forgotten.
-func (fs *fileSystem) checkRemoval(target *node) {
+func (t *removalTracker) checkRemoval(target *node) {
+	fs := t.fs
 	fs.mutex.Lock()
 	descriptor, err := unix.FcntlInt(uintptr(target.descriptor), unix.F_DUPFD_CLOEXEC, 0) // A reference would count as a use.
 	fs.mutex.Unlock()
@@ -78,13 +91,13 @@ func (fs *fileSystem) checkRemoval(target *node) {
 		!target.holdsLock(metaSlot) && !target.holdsLock(nameSlot) && !target.isFIFO()
 	fs.mutex.Unlock()
 	if isRemoved || isUnwatched {
-		fs.runBlockingCall(func() { err = fs.kernel.PruneInode(target.id) })
+		fs.notifier.runBlockingCall(func() { err = fs.kernel.PruneInode(target.id) })
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	target.isPruned = (isRemoved || isUnwatched) && err == nil
 	if isRemoved && target.referenceCount == 0 && !target.keepsDescriptor() && time.Since(target.idleSince) > removedDescriptorTimeout {
-		closeDescriptor(fs.takeDescriptor(target)) // It does not block, since the duplicate is open.
+		closeDescriptor(fs.nodes.takeDescriptor(target)) // It does not block, since the duplicate is open.
 	}
 	if elapsed := time.Since(target.removalTime); (isRemoved || target.isPruned || elapsed < descriptorTimeout) && fs.lifetime.Err() == nil {
 		target.removalTimer.Reset(min(elapsed, maxRemovalCheckInterval))
@@ -106,31 +119,32 @@ func (n *node) keepsDescriptor() bool {
 
 // allocateSpace runs allocate, and repeats it while it may lack only the space of a removed file. The kernel releases a
 // file after its close has returned, and each mount that knows it has a descriptor.
-func (fs *fileSystem) allocateSpace(allocate func() error) error {
+func (t *removalTracker) allocateSpace(allocate func() error) error {
+	fs := t.fs
 	for start := time.Now(); ; {
 		err := allocate()
 		if !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT) || fs.source.isNFS {
 			return err
 		}
-		if !fs.mayWaitForSpace(start) || sleepContext(fs.lifetime, max(minRemovalCheckInterval, time.Since(start)/4)) != nil || fs.client.Suspended() {
+		if !t.mayWaitForSpace(start) || sleepContext(fs.lifetime, max(minRemovalCheckInterval, time.Since(start)/4)) != nil || fs.client.Suspended() {
 			return err
 		}
 	}
 }
 
 // mayWaitForSpace reports whether an allocation that has failed since start is repeated.
-func (fs *fileSystem) mayWaitForSpace(start time.Time) bool {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
+func (t *removalTracker) mayWaitForSpace(start time.Time) bool {
+	t.fs.mutex.Lock()
+	defer t.fs.mutex.Unlock()
 	elapsed := time.Since(start)
-	removalAge := max(elapsed, time.Since(fs.lastRemovalTime)) // A removal during the wait does not extend it.
-	if time.Since(fs.fullSourceTime) < fullSourceTimeout {     // The waits of a series of failures add up, under their locks.
+	removalAge := max(elapsed, time.Since(t.lastRemovalTime)) // A removal during the wait does not extend it.
+	if time.Since(t.fullSourceTime) < fullSourceTimeout {     // The waits of a series of failures add up, under their locks.
 		return removalAge < minSpaceTimeout
 	}
 	// The mount does not learn of each removal by another node.
 	if elapsed < minSpaceTimeout || removalAge < maxSpaceTimeout {
 		return true
 	}
-	fs.fullSourceTime = time.Now()
+	t.fullSourceTime = time.Now()
 	return false
 }

@@ -54,13 +54,13 @@ func (c *interruptedCalls) takeCall(request advisoryRequest) *interruptedCall {
 }
 
 // finishCall precedes the reply to a blocking request.
-func (fs *fileSystem) finishCall(request advisoryRequest, isInterrupted bool) {
-	calls, key, call := &fs.advisory.interrupted, request.getCallKey(), &interruptedCall{}
+func (t *advisoryTable) finishCall(request advisoryRequest, isInterrupted bool) {
+	calls, key, call := &t.interrupted, request.getCallKey(), &interruptedCall{}
 	if request.restarted != nil {
 		call.reservation = request.restarted.reservation
 	}
 	if !isInterrupted {
-		_ = request.from.waitForChannel(fs.lifetime, call.reservation.withdraw()) // The result of the call stands.
+		_ = request.from.waitForChannel(t.fs.lifetime, call.reservation.withdraw()) // The result of the call stands.
 		return
 	}
 	calls.mutex.Lock()
@@ -121,10 +121,11 @@ func (r *reservation) deliverResult(result loftlock.Result) bool {
 }
 
 // startReservation returns once a handover would wait for the reservation.
-func (fs *fileSystem) startReservation(request advisoryRequest) *reservation {
+func (t *advisoryTable) startReservation(request advisoryRequest) *reservation {
+	fs := t.fs
 	ctx, cancel := context.WithCancel(fs.gate.getWaitContext(fs.lifetime))
-	calls, reserved := &fs.advisory.interrupted, &reservation{cancel: cancel, ended: make(chan struct{}), hasCall: true}
-	state, _ := fs.referenceAdvisoryLock(request) // The request has had the same result.
+	calls, reserved := &t.interrupted, &reservation{cancel: cancel, ended: make(chan struct{}), hasCall: true}
+	state, _ := t.referenceAdvisoryLock(request) // The request has had the same result.
 	options := []loftlock.Option{notifyDaemonOfBlocking, loftlock.InlineNotifications()}
 	if !request.owner.isFlock {
 		options = append(options, loftlock.WithRange(request.bytes, state.rangeOwnerID))
@@ -136,12 +137,12 @@ func (fs *fileSystem) startReservation(request advisoryRequest) *reservation {
 	calls.reservations[reserved] = request.node
 	calls.mutex.Unlock()
 	// A try-lock that fails for the reservation then reaches withdrawIdleReservations.
-	announced, started := fs.startCloseAnnouncement(request.node, nil), make(chan struct{})
+	announced, started := t.startCloseAnnouncement(request.node, nil), make(chan struct{})
 	go fs.gate.runCounted(true, func() {
 		close(started)
 		defer close(reserved.ended)
 		defer cancel()
-		defer fs.dropAdvisoryLock(state)
+		defer t.dropAdvisoryLock(state)
 		if (caller{}).waitForChannel(ctx, announced) == nil {
 			lock, err := state.session.client.Lock(ctx, request.resource, request.mode, options...)
 			if !reserved.deliverResult(loftlock.Result{Lock: lock, Err: err}) && err == nil {
@@ -157,9 +158,9 @@ func (fs *fileSystem) startReservation(request advisoryRequest) *reservation {
 }
 
 // withdrawIdleReservations ends the reservations on target for which no call waits.
-func (fs *fileSystem) withdrawIdleReservations(ctx context.Context, target *node) {
+func (t *advisoryTable) withdrawIdleReservations(ctx context.Context, target *node) {
 	var ends []<-chan struct{}
-	calls := &fs.advisory.interrupted
+	calls := &t.interrupted
 	calls.mutex.Lock()
 	for reserved, reservedNode := range calls.reservations {
 		reserved.mutex.Lock()
@@ -175,12 +176,12 @@ func (fs *fileSystem) withdrawIdleReservations(ctx context.Context, target *node
 }
 
 // waitWithReservation replaces acquire without options for a restarted call.
-func (fs *fileSystem) waitWithReservation(
+func (t *advisoryTable) waitWithReservation(
 	ctx context.Context, request advisoryRequest, acquire acquireFunction,
 ) (*loftlock.Lock, error) {
 	for call := request.restarted; ; call.reservation = nil {
 		if call.reservation == nil {
-			call.reservation = fs.startReservation(request)
+			call.reservation = t.startReservation(request)
 		}
 		call.reservation.attachCall()
 		waitErr := caller{}.waitForChannel(ctx, call.reservation.ended)
@@ -189,7 +190,7 @@ func (fs *fileSystem) waitWithReservation(
 			return result.Lock, nil
 		case result.Lock != nil:
 			// The ranges of one owner do not conflict, and no other owner has a conflicting one now.
-			uninterrupted, stop := request.from.newContext(fs.lifetime, false)
+			uninterrupted, stop := request.from.newContext(t.fs.lifetime, false)
 			lock, err := acquire(uninterrupted, tryOptions...)
 			_ = result.Lock.Unlock(uninterrupted) // After any error the lock is released or lost.
 			if stop(); !errors.Is(err, loftlock.ErrWouldBlock) {

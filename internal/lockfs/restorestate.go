@@ -43,7 +43,7 @@ func (r *tableRestorer) restoreTables() error {
 	}
 	fs.root, fs.lastID = r.nodes[state.Nodes[0].ID], state.LastID
 	for aliasID, id := range state.Aliases {
-		fs.nodesByID[aliasID] = r.nodes[id]
+		fs.nodes.byID[aliasID] = r.nodes[id]
 		r.nodes[id].aliasCount++
 	}
 	for _, saved := range state.Calls {
@@ -82,19 +82,19 @@ func (r *tableRestorer) dropReferences() {
 	for index := 1; index < len(r.state.Nodes); index++ {
 		target := r.nodes[r.state.Nodes[index].ID]
 		r.fs.mutex.Lock()
-		r.fs.watchRemoval(target)
+		r.fs.removals.watchRemoval(target)
 		r.fs.mutex.Unlock()
-		r.fs.dropReference(target)
+		r.fs.nodes.dropReference(target)
 	}
 }
 
 func (r *tableRestorer) restoreNode(saved *savedNode) {
 	target := r.nodes[saved.ID]
 	if saved.HasID {
-		r.fs.nodesByID[target.id] = target
+		r.fs.nodes.byID[target.id] = target
 	}
 	if saved.HasInode {
-		r.fs.nodesByInode[target.inode] = target
+		r.fs.nodes.byInode[target.inode] = target
 	}
 	target.descriptor, target.lookupCount = r.getDescriptor(saved.Descriptor), saved.LookupCount
 	target.parent, target.name = r.nodes[saved.Name.ParentID], saved.Name.Name
@@ -167,7 +167,7 @@ func (r *tableRestorer) restoreIOLocks(saved *savedNode) {
 			continue
 		}
 		// It fails if the revocation had ended, and the entry was about to forget the lock.
-		if pin, err := fs.getLock(lockKey{target, slot(index)}).Pin(fs.lifetime, mode); err == nil {
+		if pin, err := fs.locks.getLock(lockKey{target, slot(index)}).Pin(fs.lifetime, mode); err == nil {
 			pin.Unpin()
 		}
 	}
@@ -176,7 +176,7 @@ func (r *tableRestorer) restoreIOLocks(saved *savedNode) {
 	}
 	if saved.Size.IsSubscribed {
 		fs.mutex.Lock()
-		isQueued := fs.startSubscription(target)
+		isQueued := fs.sizes.startSubscription(target)
 		fs.mutex.Unlock()
 		<-isQueued
 	}
@@ -189,7 +189,7 @@ func (r *tableRestorer) restoreHandle(saved savedHandle) error {
 		isExecution: saved.IsExecution, copiedTime: saved.CopiedTime, writebackStatus: saved.WritebackStatus,
 	}
 	if opened.backingID = saved.BackingID; opened.backingID != 0 {
-		fs.backingFiles.Restore(target.id, opened.backingID)
+		fs.passthrough.backingFiles.Restore(target.id, opened.backingID)
 	}
 	if opened.descriptor == noDescriptor {
 		opened.deferred = &deferredOpen{flags: saved.OpenFlags, user: saved.OpenUser.restore()}
@@ -200,7 +200,7 @@ func (r *tableRestorer) restoreHandle(saved savedHandle) error {
 		return nil
 	}
 	required := claimHandle(opened)
-	pin, err := fs.getLock(required.lockKey).Pin(fs.lifetime, required.mode)
+	pin, err := fs.locks.getLock(required.lockKey).Pin(fs.lifetime, required.mode)
 	if err != nil {
 		return err
 	}
@@ -212,10 +212,10 @@ func (r *tableRestorer) restoreAdvisoryLock(saved savedAdvisoryLock) error {
 	fs, target, holder := r.fs, r.nodes[saved.NodeID], r.sessions[saved.SessionID]
 	request := advisoryRequest{
 		pid: holder.PID, node: target, owner: advisoryOwner{saved.OwnerID, saved.FlockMode != loftlock.NoMode},
-		resource: fs.getResource(fcntlFamily, target, loftlock.Write), handleID: saved.HandleID,
+		resource: fs.locks.getResource(fcntlFamily, target, loftlock.Write), handleID: saved.HandleID,
 	}
-	state, err := fs.referenceAdvisoryLock(request)
-	defer fs.dropAdvisoryLock(state)
+	state, err := fs.advisory.referenceAdvisoryLock(request)
+	defer fs.advisory.dropAdvisoryLock(state)
 	if err != nil {
 		return err
 	}
@@ -223,18 +223,18 @@ func (r *tableRestorer) restoreAdvisoryLock(saved savedAdvisoryLock) error {
 	slices.SortFunc(fs.advisory.files[target].locks,
 		func(a, b *advisoryLock) int { return cmp.Compare(a.rangeOwnerID, b.rangeOwnerID) })
 	if saved.IsCloseAnnounced {
-		fs.announceClose(caller{}, target, saved.HandleID)
+		fs.advisory.announceClose(caller{}, target, saved.HandleID)
 	}
 	if request.owner.isFlock {
-		flock := fs.getResource(flockFamily, target, loftlock.Write)
+		flock := fs.locks.getResource(flockFamily, target, loftlock.Write)
 		flock.Lockspace = cmp.Or(saved.FlockLockspace, flock.Lockspace)
 		lock, err := holder.client.Lock(fs.lifetime, flock, saved.FlockMode, notifyDaemonOfBlocking, loftlock.InlineNotifications())
 		if err != nil {
 			return err
 		}
-		return fs.recordFlock(state, lock, flock.Lockspace)
+		return fs.advisory.recordFlock(state, lock, flock.Lockspace)
 	}
-	state.ranges = fs.newRangeOwner(request, state)
+	state.ranges = fs.advisory.newRangeOwner(request, state)
 	for _, held := range saved.Ranges {
 		if err := state.ranges.Lock(fs.lifetime, held.Bytes, held.Mode); err != nil {
 			return err

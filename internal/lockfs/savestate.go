@@ -28,9 +28,9 @@ func (f *frozenMount) saveTables() error {
 	state.Link, state.Device = f.addDescriptor(getDescriptor(link)), f.addDescriptor(int(fs.kernel))
 	state.ChangeCounter = f.addDescriptor(fs.monitor.counterDescriptor)
 	state.SourceDevice, state.FileSystemType = fs.source.device, fs.source.fileSystemType
-	state.PathInFileSystem, state.UsesPassthrough = fs.source.pathInFileSystem, fs.usesPassthrough()
+	state.PathInFileSystem, state.UsesPassthrough = fs.source.pathInFileSystem, fs.passthrough.usesPassthrough()
 	state.InitRequest, state.LastSessionID = fs.initRequest, fs.daemon.lastSessionID
-	state.CacheTimeout = fs.getRemainingCacheTime()
+	state.CacheTimeout = fs.notifier.getRemainingCacheTime()
 	s.saveAdvisoryLocks()
 
 	fs.mutex.Lock()
@@ -38,7 +38,7 @@ func (f *frozenMount) saveTables() error {
 	f.undoSteps = append(f.undoSteps, f.unlockTables)
 	s.addNode(fs.root)
 	state.LastID, state.Aliases = fs.lastID, map[uint64]uint64{}
-	for id, target := range fs.nodesByID {
+	for id, target := range fs.nodes.byID {
 		if s.addNode(target) != id {
 			state.Aliases[id] = target.id
 		}
@@ -48,7 +48,7 @@ func (f *frozenMount) saveTables() error {
 	}
 	state.AccessLocks, state.Proxies, state.JobGuards = fs.accessLocks.SaveHandles(), fs.proxies.save(), fs.jobGuards.save()
 	state.RetainedInodes = map[descriptorIndex]loftlock.Resource{}
-	for descriptor, target := range fs.retainedInodes {
+	for descriptor, target := range fs.removals.retainedInodes {
 		state.RetainedInodes[f.addDescriptor(descriptor)] = target
 	}
 	for key, value := range fs.hidden.pending.Range {
@@ -109,7 +109,7 @@ func (s *tableSaver) saveNode(target *node) savedNode {
 	saved := savedNode{
 		ID: target.id, Descriptor: s.addDescriptor(target.descriptor), Inode: target.inode, FileType: target.fileType,
 		FileHandle: target.fileHandle, HandleType: target.handleType, BirthTime: target.birthTime,
-		HasID: s.fs.nodesByID[target.id] == target, HasInode: s.fs.nodesByInode[target.inode] == target,
+		HasID: s.fs.nodes.byID[target.id] == target, HasInode: s.fs.nodes.byInode[target.inode] == target,
 		Name: s.saveName(entryName{target.parent, target.name}), Location: s.saveName(target.location.name),
 		LookupCount: target.lookupCount, WasOpened: target.wasOpened, WasUnlinked: target.wasUnlinked,
 		IsMoving:          target.location.version != target.location.settledVersion,

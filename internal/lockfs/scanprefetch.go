@@ -105,13 +105,13 @@ func (p *scanPrefetcher) observeLookup(name entryName, child *node, user fuse.Ca
 	}
 	mustRecognize := scan.order == nil && scan.wholeCount == 0 && scan.lookupCount >= scan.nextAttemptCount
 	if !scan.isRunning && scan.order != nil {
-		next.names = scan.order.TakeNames(p.fs.maxIdleCount / scanCacheDivisor)
+		next.names = scan.order.TakeNames(p.fs.nodes.maxIdleCount / scanCacheDivisor)
 	}
 	mustRun := !scan.isRunning && (next.isWhole || mustRecognize || len(next.names) > 0)
 	scan.isRunning = scan.isRunning || mustRun
 	p.mutex.Unlock()
 	if mustRun {
-		p.fs.startWithReference(name.parent, func() { p.fs.gate.runTask(func() { p.runScan(scan, next) }) })
+		p.fs.advisory.startWithReference(name.parent, func() { p.fs.gate.runTask(func() { p.runScan(scan, next) }) })
 	}
 }
 
@@ -150,7 +150,7 @@ func (p *scanPrefetcher) runScan(scan *directoryScan, step scanStep) {
 		fs.mutex.Lock()
 		opensFiles := step.previousChild == nil || step.previousChild.wasOpened || step.previousChild.wasListed
 		fs.mutex.Unlock()
-		for len(names) > 0 && fs.prefetchFiles(step.directory, names[:min(len(names), scanBatchSize)], opensFiles, &user) {
+		for len(names) > 0 && fs.scans.prefetchFiles(step.directory, names[:min(len(names), scanBatchSize)], opensFiles, &user) {
 			names = names[min(len(names), scanBatchSize):]
 		}
 		return nil
@@ -164,7 +164,7 @@ func (p *scanPrefetcher) runScan(scan *directoryScan, step scanStep) {
 
 // listSmallDirectory returns the names in directory, or none if they are too many to prefetch.
 func (p *scanPrefetcher) listSmallDirectory(directory *node) (names []string) {
-	maxCount := min(maxWholeDirectoryCount, p.fs.maxIdleCount/scanCacheDivisor)
+	maxCount := min(maxWholeDirectoryCount, p.fs.nodes.maxIdleCount/scanCacheDivisor)
 	if entries := p.listEntries(directory, maxCount+1); len(entries) <= maxCount {
 		for _, entry := range entries {
 			names = append(names, entry.Name)
@@ -177,7 +177,7 @@ func (p *scanPrefetcher) listSmallDirectory(directory *node) (names []string) {
 // Without the lock, an NFS client could cache a listing from between two changes that leave the same change time.
 func (p *scanPrefetcher) listEntries(directory *node, maxCount int) (entries []scanorder.Entry) {
 	fs, required := p.fs, claimMeta(directory, loftlock.PR)
-	pins, isPinned := fs.tryPinLocks(required)
+	pins, isPinned := fs.locks.tryPinLocks(required)
 	defer pins.unpinAll()
 	fs.mutex.Lock()
 	isListed := directory.wasListed
@@ -188,7 +188,7 @@ func (p *scanPrefetcher) listEntries(directory *node, maxCount int) (entries []s
 	}
 	_ = visitDirectoryEntries(directory.getPath()+"/.", 0, func(entry fuse.DirEntry) (mustContinue bool) { // A part is useful too.
 		entries = append(entries, scanorder.Entry{Name: entry.Name, Inode: entry.Ino})
-		pin, isRetained := fs.getLock(required.lockKey).PinCached(required.mode)
+		pin, isRetained := fs.locks.getLock(required.lockKey).PinCached(required.mode)
 		if isRetained {
 			pin.Unpin()
 		}
@@ -212,7 +212,7 @@ func (p *scanPrefetcher) recognizeOrder(directory *node, scan *directoryScan) (n
 	if p.setOrder(scan, order, len(entries)); scan.order == nil {
 		return nil
 	}
-	return order.TakeNames(p.fs.maxIdleCount / scanCacheDivisor)
+	return order.TakeNames(p.fs.nodes.maxIdleCount / scanCacheDivisor)
 }
 
 // isScanning reports whether the lookups in directory follow a recognized order, or need no further prefetch.
@@ -239,9 +239,9 @@ func (p *scanPrefetcher) deleteIdleScans() {
 }
 
 // isUncached reports whether a lookup of child would wait for its locks, or would have without a prefetch.
-func (fs *fileSystem) isUncached(child *node) bool {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
+func (p *scanPrefetcher) isUncached(child *node) bool {
+	p.fs.mutex.Lock()
+	defer p.fs.mutex.Unlock()
 	entry := child.locks[metaSlot].Load()
 	return child.isPrefetched || entry == nil || entry.Mode() == loftlock.NoMode
 }

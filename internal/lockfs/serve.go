@@ -112,21 +112,21 @@ func Serve(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	go fs.expireDescriptors()
+	go fs.nodes.expireDescriptors()
 	go fs.expireCalls()
-	go fs.expireLostLocks()
-	go fs.recordIncarnations()
+	go fs.lostLocks.expireLostLocks()
+	go fs.lostLocks.recordIncarnations()
 	go fs.reportDirectoryLocks()
-	go fs.renewGuardDeadline()
+	go fs.lifecycle.renewGuardDeadline()
 	go fs.dumpStateOnSignals(options.DumpSignals)
-	fs.probeFileBarrier()
+	fs.notifier.probeFileBarrier()
 	fs.missing.probeExpiry()
 	if fs.handover.listener != nil {
 		go fs.handover.acceptSuccessors()
 	}
 	options.OnReady()
 
-	isHandedOver, err := fs.waitForEnd(ctx, &options, stop)
+	isHandedOver, err := fs.lifecycle.waitForEnd(ctx, &options, stop)
 	if isHandedOver {
 		return nil
 	}
@@ -139,11 +139,23 @@ func Serve(ctx context.Context, options Options) error {
 		time.Sleep(shutdownPollInterval)
 	}
 	stop(errLocksUnavailable)
-	return errors.Join(err, fs.stopServer())
+	return errors.Join(err, fs.lifecycle.stopServer())
+}
+
+// lifecycle starts the mount, passes it to another process and ends it.
+type lifecycle struct {
+	fs          *fileSystem
+	attached    attachment
+	armWatchdog armFunction
+	// exitPipe ends when this process is killed.
+	exitPipe *os.File
+	// guardRecord is nil if the page guard has not started.
+	guardRecord *os.File
 }
 
 // waitForEnd returns when this process is to stop serving. It calls stop if the locks are lost.
-func (fs *fileSystem) waitForEnd(ctx context.Context, options *Options, stop context.CancelCauseFunc) (isHandedOver bool, err error) {
+func (l *lifecycle) waitForEnd(ctx context.Context, options *Options, stop context.CancelCauseFunc) (isHandedOver bool, err error) {
+	fs := l.fs
 	isSuccess := func(err error) bool {
 		if err != nil {
 			fs.warn(fmt.Sprintf("cannot pass %q to another process: %v", fs.mountpoint, err))
@@ -154,21 +166,21 @@ func (fs *fileSystem) waitForEnd(ctx context.Context, options *Options, stop con
 	for !isHandedOver {
 		select {
 		case successor := <-fs.handover.successors:
-			isHandedOver = isSuccess(fs.handOverMount(successor))
+			isHandedOver = isSuccess(l.handOverMount(successor))
 		case <-options.RestartSignals:
 			retry = time.After(0)
 		case <-retry:
-			isHandedOver = isSuccess(fs.handOverToInterim(options, 0))
+			isHandedOver = isSuccess(l.handOverToInterim(options, 0))
 			retry = time.After(restartRetryInterval)
 		case <-fs.server.Done():
-			return false, errors.Join(fs.server.Err(), fs.attached.detachStaleMount())
+			return false, errors.Join(fs.server.Err(), l.attached.detachStaleMount())
 		case <-options.TerminationSignals:
-			if fs.hasBindMounts() && isSuccess(fs.handOverToInterim(options, bindMountTimeout)) {
+			if fs.hasBindMounts() && isSuccess(l.handOverToInterim(options, bindMountTimeout)) {
 				return true, nil
 			}
-			return false, fs.detachMount()
+			return false, l.detachMount()
 		case <-ctx.Done():
-			return false, fs.detachMount()
+			return false, l.detachMount()
 		case <-fs.daemon.drained:
 			fs.warn(fmt.Sprintf("the node is draining, and %q fails until it is mounted again or unmounted", fs.mountpoint))
 			return false, nil
@@ -181,8 +193,8 @@ func (fs *fileSystem) waitForEnd(ctx context.Context, options *Options, stop con
 	return true, nil
 }
 
-func (fs *fileSystem) detachMount() error {
-	return errors.Join(fusedev.Detach(fs.mountpoint), fs.attached.detachStaleMount())
+func (l *lifecycle) detachMount() error {
+	return errors.Join(fusedev.Detach(l.fs.mountpoint), l.attached.detachStaleMount())
 }
 
 // startFileSystem returns a mount that answers the kernel.
@@ -204,32 +216,33 @@ func startFileSystem(ctx, lifetime context.Context, options *Options) (fs *fileS
 	}
 	// The private descriptor table of startWatchdog keeps the writer open until the process is killed.
 	var exitPipeWriter *os.File
-	if fs.exitPipe, exitPipeWriter, err = os.Pipe(); err != nil {
+	if fs.lifecycle.exitPipe, exitPipeWriter, err = os.Pipe(); err != nil {
 		return nil, err
 	}
-	fs.armWatchdog, err = startWatchdog(fs.mountpoint, fs.openNodes.File)
+	fs.lifecycle.armWatchdog, err = startWatchdog(fs.mountpoint, fs.openNodes.File)
 	if err := errors.Join(err, exitPipeWriter.Close()); err != nil {
 		return nil, fmt.Errorf("start the watchdog: %w", err)
 	}
-	if err := fs.startPageGuard(options.NewGuardCommand(fs.mountpoint)); err != nil {
+	if err := fs.lifecycle.startPageGuard(options.NewGuardCommand(fs.mountpoint)); err != nil {
 		fs.warn(fmt.Sprintf("cannot start the page guard, so mappings can show old data if this process is frozen: %v", err))
 	}
 	unix.Umask(0)
 	if previous == nil {
-		return fs, fs.createMount(ctx, options)
+		return fs, fs.lifecycle.createMount(ctx, options)
 	}
-	if err := fs.takeOverMount(previous); err != nil {
+	if err := fs.lifecycle.takeOverMount(previous); err != nil {
 		return nil, fmt.Errorf("cannot replace the process that serves %q: %w", fs.mountpoint, err)
 	}
 	go fs.reportStatus()
 	return fs, nil
 }
 
-func (fs *fileSystem) createMount(ctx context.Context, options *Options) (err error) {
-	if err := fs.connectDaemon(ctx, fs.handover.settings.SocketPath); err != nil {
+func (l *lifecycle) createMount(ctx context.Context, options *Options) (err error) {
+	fs := l.fs
+	if err := l.connectDaemon(ctx, fs.handover.settings.SocketPath); err != nil {
 		return err
 	}
-	if err := fs.checkPassthrough(); err != nil {
+	if err := fs.passthrough.checkPassthrough(); err != nil {
 		return err
 	}
 	go fs.reportStatus()
@@ -242,9 +255,9 @@ func (fs *fileSystem) createMount(ctx context.Context, options *Options) (err er
 	if err := fs.startSourceMonitor(); err != nil {
 		return fmt.Errorf("source %q: %w", options.Source, err)
 	}
-	incarnation, err := fs.queryIncarnation(ctx)
+	incarnation, err := fs.lostLocks.queryIncarnation(ctx)
 	if err == nil {
-		err = fs.openLockRecords(incarnation)
+		err = fs.lostLocks.openLockRecords(incarnation)
 	}
 	if err != nil {
 		return fmt.Errorf("create the record of advisory locks: %w", err)
@@ -255,16 +268,16 @@ func (fs *fileSystem) createMount(ctx context.Context, options *Options) (err er
 		}
 	}()
 	fs.lastID++
-	root := &subdirectoryRoot{RawFileSystem: fuse.NewDefaultRawFileSystem(), nodeID: fs.lastID, inode: fs.root.inode, stackDepth: fs.getStackDepth()}
-	if fs.kernel, fs.attached, err = attachMount(options, fs.String(), root); err != nil {
+	root := &subdirectoryRoot{RawFileSystem: fuse.NewDefaultRawFileSystem(), nodeID: fs.lastID, inode: fs.root.inode, stackDepth: fs.passthrough.getStackDepth()}
+	if fs.kernel, l.attached, err = attachMount(options, fs.String(), root); err != nil {
 		return fmt.Errorf("mount on %q, which needs read and write access to /dev/fuse, and root or fusermount3: %w",
 			fs.mountpoint, err)
 	}
 	if root.initRequest != nil {
 		fs.changeRootID(root.nodeID)
 	}
-	if err := fs.initializeServer(ctx, root.initRequest); err != nil {
-		if fs.attached.staleDevice == 0 {
+	if err := l.initializeServer(ctx, root.initRequest); err != nil {
+		if l.attached.staleDevice == 0 {
 			err = errors.Join(err, fusedev.Detach(fs.mountpoint))
 		}
 		return fmt.Errorf("mount on %q: %w", fs.mountpoint, err)
@@ -276,7 +289,8 @@ func (fs *fileSystem) createMount(ctx context.Context, options *Options) (err er
 	return nil
 }
 
-func (fs *fileSystem) connectDaemon(ctx context.Context, socketPath string) error {
+func (l *lifecycle) connectDaemon(ctx context.Context, socketPath string) error {
+	fs := l.fs
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	fs.daemon = newDaemonLink(socketPath)
@@ -287,14 +301,15 @@ func (fs *fileSystem) connectDaemon(ctx context.Context, socketPath string) erro
 	if err != nil {
 		return fmt.Errorf("socket %q: %w", socketPath, err)
 	}
-	fs.setClient(client)
+	l.setClient(client)
 	return nil
 }
 
-func (fs *fileSystem) setClient(client *loftlock.Client) {
+func (l *lifecycle) setClient(client *loftlock.Client) {
+	fs := l.fs
 	fs.client = client
 	fs.accessLocks, fs.jobGuards.fs = fs.newAccessTable(), fs
-	fs.locks = lockcache.New(fs.client, lockcache.Config{
+	fs.locks.cache = lockcache.New(fs.client, lockcache.Config{
 		MaxLockCount:         -1, // dropReference evicts whole nodes.
 		Options:              []loftlock.Option{loftlock.AllowDelegation()},
 		AllowConflictingPins: true,
@@ -303,50 +318,52 @@ func (fs *fileSystem) setClient(client *loftlock.Client) {
 			fs.uses.updateMarker(key)
 		},
 		OnRevoke: func(entry *lockcache.Entry, reason lockcache.Reason) {
-			fs.gate.runTask(func() { fs.handleRevocation(entry, reason) })
+			fs.gate.runTask(func() { fs.locks.handleRevocation(entry, reason) })
 		},
 	})
 	go fs.daemon.watchSession(&session{client: fs.client, referenceCount: 1})
 }
 
 // withDeviceDescriptors calls send with the descriptors of a mountlink.Device.
-func (fs *fileSystem) withDeviceDescriptors(send func(descriptors ...int) error) error {
-	shared, err := fs.kernel.ShareConnection()
+func (l *lifecycle) withDeviceDescriptors(send func(descriptors ...int) error) error {
+	shared, err := l.fs.kernel.ShareConnection()
 	if err != nil {
 		return err
 	}
 	defer closeDescriptor(int(shared))
-	return send(int(shared), int(fs.openNodes.File.Fd()), int(fs.exitPipe.Fd()))
+	return send(int(shared), int(l.fs.openNodes.File.Fd()), int(l.exitPipe.Fd()))
 }
 
-func (fs *fileSystem) updateWatchdog(link *linkConnection) {
-	if err := fs.armWatchdog(unix.Minor(fs.mountDevice), link.GetPeerPID()); err != nil {
-		fs.warn(fmt.Sprintf("cannot reach the watchdog, so SIGKILL may not end this process: %v", err))
+func (l *lifecycle) updateWatchdog(link *linkConnection) {
+	if err := l.armWatchdog(unix.Minor(l.fs.mountDevice), link.GetPeerPID()); err != nil {
+		l.fs.warn(fmt.Sprintf("cannot reach the watchdog, so SIGKILL may not end this process: %v", err))
 	}
 }
 
 // initializeServer creates the server, and gives it initRequest, which has had its reply. Only passthrough cannot leave a new one to the server.
-func (fs *fileSystem) initializeServer(ctx context.Context, initRequest fusedev.Request) error {
-	if err := fs.createServer(); err != nil {
+func (l *lifecycle) initializeServer(ctx context.Context, initRequest fusedev.Request) error {
+	fs := l.fs
+	if err := l.createServer(); err != nil {
 		return err
 	}
 	if initRequest != nil {
 		fs.handleRequest(initRequest, make([]byte, pageBytes))
-	} else if fs.usesPassthrough() {
+	} else if fs.passthrough.usesPassthrough() {
 		if err := fs.answerInit(ctx); err != nil {
 			return err
 		}
 	}
-	return fs.createBackingTable()
+	return fs.passthrough.createBackingTable()
 }
 
 // createServer also gives the daemon and the watchdog what they need after a crash.
-func (fs *fileSystem) createServer() (err error) {
+func (l *lifecycle) createServer() (err error) {
+	fs := l.fs
 	if fs.mountDevice, err = readDevice(fs.mountpoint); err != nil {
 		return err
 	}
 	fs.refuseLocalLocks()
-	fs.hadBackingDevice = unix.Access(fs.getBackingDevicePath(), unix.F_OK) == nil
+	fs.notifier.hadBackingDevice = unix.Access(fs.notifier.getBackingDevicePath(), unix.F_OK) == nil
 	if err := fs.advisory.record.writeNumber(deviceIndex, fs.mountDevice); err != nil {
 		return err
 	}
@@ -357,13 +374,13 @@ func (fs *fileSystem) createServer() (err error) {
 		ChangeRecord: fs.advisory.record.changes,
 	}
 	err = fs.daemon.addDescriber(func(link *linkConnection) error {
-		fs.updateWatchdog(link)
-		return fs.withDeviceDescriptors(func(descriptors ...int) error { return link.Send(device, descriptors...) })
+		l.updateWatchdog(link)
+		return l.withDeviceDescriptors(func(descriptors ...int) error { return link.Send(device, descriptors...) })
 	})
-	if err := errors.Join(err, fs.dropPagesOnSuspension()); err != nil {
+	if err := errors.Join(err, fs.pages.dropPagesOnSuspension()); err != nil {
 		return err
 	}
-	fs.protocol = newProtocolServer(&enforcer{fileSystem: fs}, fs.getStackDepth())
+	fs.protocol = newProtocolServer(&enforcer{fileSystem: fs}, fs.passthrough.getStackDepth())
 	fs.server, err = fusedev.NewServer(fs.kernel, fs.handleGatedRequest)
 	return err
 }
@@ -428,7 +445,7 @@ func openFileSystem(lifetime context.Context, options *Options) (fs *fileSystem,
 		if fs.source, err = openSource(options.Source, options.AssumeCoherent); err != nil {
 			return fmt.Errorf("source %q: %w", options.Source, err)
 		}
-		fs.root = fs.addNode(fs.source.root) // The first ID is fuse.FUSE_ROOT_ID.
+		fs.root = fs.nodes.addNode(fs.source.root) // The first ID is fuse.FUSE_ROOT_ID.
 		fs.root.descriptor, fs.root.referenceCount, fs.root.lookupCount = fs.source.descriptor, 1, 1
 		// A file handle has only the ID, so one from an earlier mount must match no node of this one.
 		fs.lastID += rand.Uint64N(aliasFlag / 2)
@@ -467,22 +484,25 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 		warn:          options.OnWarning,
 		mountpoint:    options.Mountpoint,
 		owner:         fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
-		maxIdleCount:  options.MaxCachedFiles,
-		memory:        newMemoryBudget(int64(cmp.Or(options.MemoryLimit, DefaultMemoryLimit))),
-		// The other half is for open files.
-		maxDescriptorCount: int(min(limit.Cur/2, maxIdleDescriptorCount)),
-		lifetime:           lifetime,
-		nodesByID:          map[uint64]*node{},
-		nodesByInode:       map[uint64]*node{},
-		handles:            map[uint64]*handle{},
-		retainedInodes:     map[int]loftlock.Resource{},
+		lifetime:      lifetime,
+		handles:       map[uint64]*handle{},
+		nodes: nodeTable{
+			maxIdleCount: options.MaxCachedFiles,
+			memory:       newMemoryBudget(int64(cmp.Or(options.MemoryLimit, DefaultMemoryLimit))),
+			// The other half is for open files.
+			maxDescriptorCount: int(min(limit.Cur/2, maxIdleDescriptorCount)),
+			byID:               map[uint64]*node{},
+			byInode:            map[uint64]*node{},
+		},
+		removals: removalTracker{retainedInodes: map[int]loftlock.Resource{}},
+		scans:    scanPrefetcher{fetchSemaphore: make(chan struct{}, maxFetchCount), byDirectory: map[*node]*directoryScan{}},
+		missing:  missingNameCache{byDirectory: map[*node]*missingNames{}},
 	}
-	fs.entries.fs, fs.hidden.fs, fs.moves.fs, fs.moves.mountpoint = fs, fs, fs, options.Mountpoint
-	fs.scans = scanPrefetcher{fs: fs, fetchSemaphore: make(chan struct{}, maxFetchCount), byDirectory: map[*node]*directoryScan{}}
-	fs.missing = missingNameCache{fs: fs, byDirectory: map[*node]*missingNames{}}
+	fs.connectComponents()
+	fs.moves.mountpoint = options.Mountpoint
 	fs.handover.settings = mountSettings{handoverVersion, options.Source, fs.lockspace, socketPath, options.AllowOther, options.Passthrough}
 	fs.advisory.interrupted = interruptedCalls{byKey: map[callKey]*interruptedCall{}, reservations: map[*reservation]*node{}}
-	fs.uses.fs, fs.uses.uses = fs, map[lockKey]*fileUse{}
+	fs.uses.uses = map[lockKey]*fileUse{}
 	fs.localLocks.mustRefuse = options.RefuseLocalLocks
 	fs.handover.successors = make(chan handoverSocket)
 	return fs, nil
@@ -490,11 +510,12 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 
 // stopServer writes the dirty pages, empties the kernel's caches and leaves further requests to the daemon. The locks
 // that remain end with the process, except the advisory locks of open files.
-func (fs *fileSystem) stopServer() error {
+func (l *lifecycle) stopServer() error {
+	fs := l.fs
 	defer fs.waitForChanges()
 	deadline := time.Now().Add(shutdownTimeout)
-	nodes := fs.revokeCachedNodes(nil)
-	for minCount := len(nodes); len(nodes) > 0 || fs.blockingCallCount.Load() > 0; nodes = fs.revokeCachedNodes(nodes) {
+	nodes := l.revokeCachedNodes(nil)
+	for minCount := len(nodes); len(nodes) > 0 || fs.notifier.blockingCallCount.Load() > 0; nodes = l.revokeCachedNodes(nodes) {
 		if len(nodes) < minCount { // A large cache may take longer than the timeout.
 			minCount, deadline = len(nodes), time.Now().Add(shutdownTimeout)
 		}
@@ -513,7 +534,7 @@ func (fs *fileSystem) stopServer() error {
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	// The daemon must learn of each close that this process has read.
-	if err := fs.waitForRequests(ctx, func(fusedev.Summary) bool { return true }); err != nil {
+	if err := l.waitForRequests(ctx, func(fusedev.Summary) bool { return true }); err != nil {
 		return fmt.Errorf("requests are unanswered after %v", shutdownTimeout)
 	}
 	_ = fs.daemon.current.Load().Send(mountlink.Message{IsCacheEmpty: true}) // It fails if the locks are lost.
@@ -525,13 +546,14 @@ func (n *node) isCachedByKernel() bool { return n.cache.hasPages || n.cache.hasA
 
 // revokeCachedNodes revokes the locks of the last maxRevokedNodeCount of nodes, and returns nodes without those of them that the kernel
 // no longer caches. If none is left, it returns all nodes that the kernel caches now.
-func (fs *fileSystem) revokeCachedNodes(nodes []*node) (remaining []*node) {
+func (l *lifecycle) revokeCachedNodes(nodes []*node) (remaining []*node) {
+	fs := l.fs
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	isUncached := func(target *node) bool { return !target.isCachedByKernel() }
 	startIndex := max(len(nodes)-maxRevokedNodeCount, 0)
 	if remaining = nodes[:startIndex+len(slices.DeleteFunc(nodes[startIndex:], isUncached))]; len(remaining) == 0 {
-		remaining = slices.DeleteFunc(slices.Collect(maps.Values(fs.nodesByID)), isUncached)
+		remaining = slices.DeleteFunc(slices.Collect(maps.Values(fs.nodes.byID)), isUncached)
 	}
 	for _, target := range remaining[max(len(remaining)-maxRevokedNodeCount, 0):] {
 		target.revokeLocks()
@@ -540,8 +562,8 @@ func (fs *fileSystem) revokeCachedNodes(nodes []*node) (remaining []*node) {
 }
 
 // waitForRequests waits for the replies to the selected requests that the kernel has queued before the call.
-func (fs *fileSystem) waitForRequests(ctx context.Context, isSelected func(fusedev.Summary) bool) error {
-	for _, answered := range fs.server.ListUnanswered(isSelected) {
+func (l *lifecycle) waitForRequests(ctx context.Context, isSelected func(fusedev.Summary) bool) error {
+	for _, answered := range l.fs.server.ListUnanswered(isSelected) {
 		select {
 		case <-answered:
 		case <-ctx.Done():

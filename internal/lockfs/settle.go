@@ -56,7 +56,7 @@ func (t *moveTracker) settleFile(file *node) {
 	for attempt := 0; attempt < maxMoveAttemptCount && current.settledVersion != current.version; attempt++ {
 		parentID, version := current.name.parent.id, current.version
 		fs.mutex.Unlock()
-		fs.waitForDirectoryLock(parentID)
+		fs.notifier.waitForDirectoryLock(parentID)
 		fs.mutex.Lock()
 		current.settledVersion = max(current.settledVersion, version)
 	}
@@ -103,7 +103,7 @@ func (t *moveTracker) listPaths(directory *node, hint entryName) (paths []string
 	cached := directory.location.entry
 	names := []entryName{
 		hint, {fs.root, sourcePath}, {directory.parent, directory.name},
-		{fs.nodesByID[cached.parentID], cached.name},
+		{fs.nodes.byID[cached.parentID], cached.name},
 	}
 	fs.mutex.Unlock()
 	for _, name := range names {
@@ -143,9 +143,9 @@ func (t *moveTracker) moveDirectory(directory *node, newPath string) error {
 	fs.mutex.Unlock()
 	// Either notification waits for the lookups and renames that put the directory at previous.
 	if fs.entries.canExpire.Load() {
-		fs.runBlockingCall(func() { _ = fs.kernel.ExpireEntry(previous.parentID, previous.name) })
+		fs.notifier.runBlockingCall(func() { _ = fs.kernel.ExpireEntry(previous.parentID, previous.name) })
 	} else {
-		fs.waitForDirectoryLock(previous.parentID)
+		fs.notifier.waitForDirectoryLock(previous.parentID)
 	}
 	if err := t.lookUpPath(directory, newPath, version); err != nil {
 		return err
@@ -153,7 +153,7 @@ func (t *moveTracker) moveDirectory(directory *node, newPath string) error {
 	// A revalidation takes no lock. If it fails, it drops the entry even after that has moved.
 	ctx, cancel := context.WithTimeout(fs.lifetime, mountlink.MaxCacheTimeout)
 	defer cancel()
-	_ = fs.waitForRequests(ctx, func(request fusedev.Summary) bool {
+	_ = fs.lifecycle.waitForRequests(ctx, func(request fusedev.Summary) bool {
 		return request.Opcode == fusedev.OpcodeLookup && request.NodeID == previous.parentID
 	})
 	fs.entries.waitForReplies(ctx, fs.calls.listReceivers(func(result lookupResult) bool {
@@ -180,7 +180,7 @@ func (t *moveTracker) lookUpPath(directory *node, newPath string, version uint64
 	own := &ownLookup{threadID: uint32(unix.Gettid()), version: version}
 	t.ownLookups.Store(own.threadID, own)
 	defer t.ownLookups.Delete(own.threadID)
-	fs.runBlockingCall(func() {
+	fs.notifier.runBlockingCall(func() {
 		if err = fs.lifetime.Err(); err == nil {
 			err = user.run(func() error { return t.walkPath(own, directory, newPath) })
 		}
@@ -233,7 +233,7 @@ func (t *moveTracker) openParent(directory *node, newPath string) (int, error) {
 	t.fs.mutex.Unlock()
 	foundPath, _ := t.getPath(nil, directory)
 	if errors.Is(err, unix.ENOENT) && t.fs.owner.Uid == 0 && hasFailed && parent != nil && newPath == path.Join(t.mountpoint, foundPath) {
-		if descriptor = t.fs.openKernelFileAsRoot(parent); descriptor != noDescriptor {
+		if descriptor = t.fs.notifier.openKernelFileAsRoot(parent); descriptor != noDescriptor {
 			return descriptor, nil
 		}
 	}

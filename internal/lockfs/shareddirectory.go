@@ -17,14 +17,15 @@ var errNeedsExclusion = errors.New("the change needs the directory's lock in EX"
 // claimDirectory returns the meta lock of directory for access. The caller has a reference to directory, and no pin of that lock.
 //
 // NFS is never shared, since its clients notice a change only if publishDirectoryChange precedes their grant.
-func (fs *fileSystem) claimDirectory(directory *node, access names.Access) claim {
+func (l *ioLocks) claimDirectory(directory *node, access names.Access) claim {
+	fs := l.fs
 	fs.mutex.Lock()
 	hadConflict := directory.cache.conflictDeadlines[metaSlot] != 0
 	fs.mutex.Unlock()
 	if !hadConflict || fs.source.isNFS {
 		return claimMeta(directory, access.ExclusiveMode())
 	}
-	entry := fs.getLock(lockKey{directory, metaSlot})
+	entry := l.getLock(lockKey{directory, metaSlot})
 	mode, mustRelease := access.SelectMode(entry.Mode(), func() time.Duration {
 		var stat unix.Statx_t
 		if readStat(directory.descriptor, "", &stat) != nil {
@@ -39,9 +40,9 @@ func (fs *fileSystem) claimDirectory(directory *node, access names.Access) claim
 }
 
 // claimMetaForRead is claimDirectory for a node of any type.
-func (fs *fileSystem) claimMetaForRead(target *node) claim {
+func (l *ioLocks) claimMetaForRead(target *node) claim {
 	if target.isDirectory() {
-		return fs.claimDirectory(target, names.Read)
+		return l.claimDirectory(target, names.Read)
 	}
 	return claimMeta(target, loftlock.PR)
 }

@@ -176,15 +176,23 @@ func (k *kernelSize) applyLastReply() {
 	}
 }
 
+// sizeSynchronizer keeps the kernel's sizes of files equal to those of the source.
+type sizeSynchronizer struct {
+	fs *fileSystem
+	// ownThreads has the IDs of the threads that are in runOwnRequests.
+	ownThreads sync.Map
+}
+
 // waitForLastReply returns once lastReply cannot replace size with another one. It needs the size's mutex.
-func (fs *fileSystem) waitForLastReply(from caller, target *node, size uint64) error {
+func (s *sizeSynchronizer) waitForLastReply(from caller, target *node, size uint64) error {
+	fs := s.fs
 	reply := target.size.lastReply.Load()
 	if reply == nil {
 		return nil
 	}
 	isApplied := func() bool {
 		// A thread does not wait for its readahead, so the request of from may be older than the reply.
-		if from.threadID == reply.request.ThreadID && !reply.isApplied.Load() && !fs.hasRequest(reply.request) {
+		if from.threadID == reply.request.ThreadID && !reply.isApplied.Load() && !fs.writeCalls.hasRequest(reply.request) {
 			if state, _ := callerinfo.ReadActivity(from.threadID); state != "R" {
 				target.size.observeRequest(from)
 			}
@@ -196,12 +204,12 @@ func (fs *fileSystem) waitForLastReply(from caller, target *node, size uint64) e
 			return nil
 		}
 		if reply.request.Opcode == fusedev.OpcodeSetAttr { // Its handler may lack a processor for longer than the next wait.
-			for start := time.Now(); fs.hasRequest(reply.request) && !reply.isApplied.Load() && time.Since(start) < blockedReadTimeout; {
+			for start := time.Now(); fs.writeCalls.hasRequest(reply.request) && !reply.isApplied.Load() && time.Since(start) < blockedReadTimeout; {
 				time.Sleep(callPollInterval)
 			}
 		}
 		// A write drops its pages before it sets the size, and so may wait for a read.
-		if !fs.waitForCall(reply.threadCall, blockedCallTimeout, isApplied) && reply.counter != "" &&
+		if !fs.writeCalls.waitForCall(reply.threadCall, blockedCallTimeout, isApplied) && reply.counter != "" &&
 			time.Since(reply.startTime) < nextRequestTimeout {
 			return errSizeChanging
 		}
@@ -211,11 +219,11 @@ func (fs *fileSystem) waitForLastReply(from caller, target *node, size uint64) e
 }
 
 // waitForShortRead precedes an increase of the kernel's size.
-func (fs *fileSystem) waitForShortRead(target *node) {
+func (s *sizeSynchronizer) waitForShortRead(target *node) {
 	if read := target.size.lastShortRead.Swap(nil); read != nil {
 		// While a read is pending, a blocked thread probably waits for its page, in a later call.
-		for start := time.Now(); !fs.waitForCall(*read, sizeRetryInterval, func() bool { return false }); {
-			if fs.hasPageRequest(target) || time.Since(start) > blockedCallTimeout {
+		for start := time.Now(); !s.fs.writeCalls.waitForCall(*read, sizeRetryInterval, func() bool { return false }); {
+			if s.fs.pages.hasPageRequest(target) || time.Since(start) > blockedCallTimeout {
 				return
 			}
 		}
@@ -233,11 +241,12 @@ func readSize(descriptor int) (uint64, error) {
 //
 // A kernel that lowers its size waits for the pending read of the last page, and then zeroes that page past the size.
 // The file must not grow in between, so the revocation must be able to serve the read.
-func (fs *fileSystem) needsSizeUpgrade(target *node) bool {
+func (s *sizeSynchronizer) needsSizeUpgrade(target *node) bool {
+	fs := s.fs
 	fs.mutex.Lock()
 	pageMode := target.cache.getPageMode()
 	fs.mutex.Unlock()
-	if pageMode != loftlock.EX || fs.getLock(lockKey{target, writeSlot}).Mode() == loftlock.EX {
+	if pageMode != loftlock.EX || fs.locks.getLock(lockKey{target, writeSlot}).Mode() == loftlock.EX {
 		return false
 	}
 	target.size.mutex.Lock()
@@ -248,10 +257,11 @@ func (fs *fileSystem) needsSizeUpgrade(target *node) bool {
 
 // withSizeLocks is withLocks for an operation that gives the kernel the size of target. It replaces a claim on the
 // write lock in PR if needsSizeUpgrade requires that.
-func (fs *fileSystem) withSizeLocks(from caller, target *node, operation func() error, claims ...claim) error {
+func (s *sizeSynchronizer) withSizeLocks(from caller, target *node, operation func() error, claims ...claim) error {
+	fs := s.fs
 	needsUpgrade := false
-	err := fs.withLocks(from, func() error {
-		if needsUpgrade = fs.needsSizeUpgrade(target) && !fs.hasLostLock(from.threadID); needsUpgrade {
+	err := fs.locks.withLocks(from, func() error {
+		if needsUpgrade = s.needsSizeUpgrade(target) && !fs.lostLocks.hasLostLock(from.threadID); needsUpgrade {
 			return nil
 		}
 		return operation()
@@ -262,15 +272,15 @@ func (fs *fileSystem) withSizeLocks(from caller, target *node, operation func() 
 	if index := slices.Index(claims, claimData(target, loftlock.PR)); index >= 0 {
 		claims[index].mode = loftlock.EX
 	}
-	return fs.withLocks(from, operation, claims...)
+	return fs.locks.withLocks(from, operation, claims...)
 }
 
 // synchronizeSize gives the kernel the size and the permissions of target, which is open. After errSizeChanging and
 // errSizeLimited it is repeated in the background.
-func (fs *fileSystem) synchronizeSize(from caller, target *node) error {
+func (s *sizeSynchronizer) synchronizeSize(from caller, target *node) error {
 	target.size.mutex.Lock()
 	defer target.size.mutex.Unlock()
-	return fs.synchronizeSizeLocked(from, target)
+	return s.synchronizeSizeLocked(from, target)
 }
 
 // isSizeDeferred reports whether synchronizeSize is repeated after err.
@@ -279,17 +289,17 @@ func isSizeDeferred(err error) bool {
 }
 
 // synchronizeSizeLocked needs the size's mutex.
-func (fs *fileSystem) synchronizeSizeLocked(from caller, target *node) (err error) {
+func (s *sizeSynchronizer) synchronizeSizeLocked(from caller, target *node) (err error) {
 	bounds := &target.size
 	if !bounds.isReported {
 		return nil // The kernel has no inode yet.
 	}
 	defer func() {
 		if isSizeDeferred(err) {
-			fs.repeatSynchronization(target)
+			s.repeatSynchronization(target)
 		} else if bounds.isExactly(bounds.minimum) {
-			bounds.history.confirmSize(bounds.minimum, func() bool { return fs.hasChangeRequest(target) },
-				func() lockHolder { return fs.probeInodeLock(target) })
+			bounds.history.confirmSize(bounds.minimum, func() bool { return s.fs.pages.hasChangeRequest(target) },
+				func() lockHolder { return s.fs.writeCalls.probeInodeLock(target) })
 		}
 	}()
 	var stat unix.Statx_t
@@ -297,20 +307,20 @@ func (fs *fileSystem) synchronizeSizeLocked(from caller, target *node) (err erro
 		unix.STATX_SIZE|unix.STATX_MODE|unix.STATX_UID|unix.STATX_GID, &stat); err != nil {
 		return err
 	}
-	if err := fs.waitForLastReply(from, target, stat.Size); err != nil ||
+	if err := s.waitForLastReply(from, target, stat.Size); err != nil ||
 		bounds.isExactly(stat.Size) && bounds.hasPermissions(&stat) {
 		return err
 	}
-	if stat.Size > bounds.refreshedSize.Load() && !fs.endOutdatedRefreshes(target) {
+	if stat.Size > bounds.refreshedSize.Load() && !s.endOutdatedRefreshes(target) {
 		return errSizeLimited
 	}
 	bounds.addCandidate(stat.Size)
 	if stat.Size == bounds.maximum && stat.Size > bounds.minimum {
-		fs.raiseKernelSize(from, target, stat.Size)
+		s.raiseKernelSize(from, target, stat.Size)
 		// The kernel now discards the replies in transit, one of which may be for a permission check.
 		if bounds.hasPermissions(&stat) {
 			return nil
 		}
 	}
-	return fs.setKernelSize(from, target, &stat)
+	return s.setKernelSize(from, target, &stat)
 }

@@ -32,26 +32,28 @@ type sizeBarrier struct {
 }
 
 // subscribeToSize precedes the release of the write lock of target.
-func (fs *fileSystem) subscribeToSize(target *node) {
+func (s *sizeSynchronizer) subscribeToSize(target *node) {
+	fs := s.fs
 	fs.mutex.Lock()
 	if target.handleCount == 0 || target.sizeBarrier.unsubscribe != nil {
 		fs.mutex.Unlock()
 		return
 	}
-	isQueued := fs.startSubscription(target)
+	isQueued := s.startSubscription(target)
 	fs.mutex.Unlock()
 	<-isQueued
 }
 
 // startSubscription needs the mutex.
-func (fs *fileSystem) startSubscription(target *node) (isQueued <-chan struct{}) {
-	ctx, cancel := context.WithCancel(fs.lifetime)
+func (s *sizeSynchronizer) startSubscription(target *node) (isQueued <-chan struct{}) {
+	ctx, cancel := context.WithCancel(s.fs.lifetime)
 	target.sizeBarrier.unsubscribe = cancel
-	return fs.getSizeBarrier(target).hold(ctx, func() { fs.receiveSize(caller{}, target) }, nil)
+	return s.getSizeBarrier(target).hold(ctx, func() { s.receiveSize(caller{}, target) }, nil)
 }
 
-func (fs *fileSystem) getSizeBarrier(target *node) barrier {
-	return barrier{fs.client, fs.getResource(sizeFamily, target, loftlock.Write), &fs.gate}
+func (s *sizeSynchronizer) getSizeBarrier(target *node) barrier {
+	fs := s.fs
+	return barrier{fs.client, fs.locks.getResource(sizeFamily, target, loftlock.Write), &fs.gate}
 }
 
 // endSubscription needs fileSystem.mutex.
@@ -63,10 +65,11 @@ func (b *sizeBarrier) endSubscription() {
 }
 
 // mayHaveSizeSubscriber reports whether another node may have target open. pin has the write lock in EX.
-func (fs *fileSystem) mayHaveSizeSubscriber(target *node, pin lockcache.Pin) bool {
+func (s *sizeSynchronizer) mayHaveSizeSubscriber(target *node, pin lockcache.Pin) bool {
+	fs := s.fs
 	state := &target.sizeBarrier
 	// During a revocation the subscription may already be the one for the time after the release.
-	extraPin, isLockRetained := fs.getLock(lockKey{target, writeSlot}).PinCached(loftlock.EX)
+	extraPin, isLockRetained := fs.locks.getLock(lockKey{target, writeSlot}).PinCached(loftlock.EX)
 	if isLockRetained {
 		defer extraPin.Unpin()
 	}
@@ -82,7 +85,7 @@ func (fs *fileSystem) mayHaveSizeSubscriber(target *node, pin lockcache.Pin) boo
 		return true
 	}
 	fs.mutex.Unlock()
-	lock, err := fs.client.TryLock(fs.lifetime, fs.getSizeBarrier(target).resource, loftlock.EX)
+	lock, err := fs.client.TryLock(fs.lifetime, s.getSizeBarrier(target).resource, loftlock.EX)
 	if err == nil {
 		err = lock.UnlockAsync()
 	}
@@ -96,8 +99,9 @@ func (fs *fileSystem) mayHaveSizeSubscriber(target *node, pin lockcache.Pin) boo
 }
 
 // publishSize returns once each other node that has target open has its size. pin has the write lock in EX.
-func (fs *fileSystem) publishSize(target *node, pin lockcache.Pin) error {
-	if !fs.mayHaveSizeSubscriber(target, pin) {
+func (s *sizeSynchronizer) publishSize(target *node, pin lockcache.Pin) error {
+	fs := s.fs
+	if !s.mayHaveSizeSubscriber(target, pin) {
 		return nil
 	}
 	setPublishing := func(isPublishing bool) {
@@ -107,63 +111,64 @@ func (fs *fileSystem) publishSize(target *node, pin lockcache.Pin) error {
 	}
 	setPublishing(true)
 	defer setPublishing(false)
-	return fs.getSizeBarrier(target).pass(fs.lifetime)
+	return s.getSizeBarrier(target).pass(fs.lifetime)
 }
 
 // withOpenFile runs operation with a reference to target, if that is open.
-func (fs *fileSystem) withOpenFile(target *node, operation func()) {
+func (s *sizeSynchronizer) withOpenFile(target *node, operation func()) {
+	fs := s.fs
 	fs.mutex.Lock()
 	isOpen := target.handleCount > 0
 	if isOpen {
-		fs.addReference(target)
+		fs.nodes.addReference(target)
 	}
 	fs.mutex.Unlock()
 	if isOpen {
-		defer fs.dropReference(target)
+		defer fs.nodes.dropReference(target)
 		operation()
 	}
 }
 
 // receiveSize gives the kernel the size that another node may have given target. It waits for no lock, since that
 // node keeps the write lock meanwhile.
-func (fs *fileSystem) receiveSize(from caller, target *node) {
-	fs.mutex.Lock()
+func (s *sizeSynchronizer) receiveSize(from caller, target *node) {
+	s.fs.mutex.Lock()
 	isNeeded := target.sizeBarrier.unsubscribe != nil && !target.sizeBarrier.isPublishing
-	fs.mutex.Unlock()
+	s.fs.mutex.Unlock()
 	if !isNeeded {
 		return
 	}
-	fs.withOpenFile(target, func() {
+	s.withOpenFile(target, func() {
 		if readCurrentStat(target.descriptor, new(unix.Statx_t)) == nil {
-			_ = fs.synchronizeSize(from, target) // The next access reports a failure of the source.
+			_ = s.synchronizeSize(from, target) // The next access reports a failure of the source.
 		}
-		fs.announceRefreshes(target)
+		s.announceRefreshes(target)
 	})
 }
 
 // synchronizeSizeAfterGrant covers a previous holder of an advisory lock that has died before publishSize.
-func (fs *fileSystem) synchronizeSizeAfterGrant(from caller, target *node) {
-	fs.receiveSize(from, target)
-	fs.forgetReplacedSizes(target)
+func (s *sizeSynchronizer) synchronizeSizeAfterGrant(from caller, target *node) {
+	s.receiveSize(from, target)
+	s.fs.writeCalls.forgetReplacedSizes(target)
 }
 
 // repeatSynchronization follows a synchronization that has failed because of a local call, which needs the write lock.
-func (fs *fileSystem) repeatSynchronization(target *node) {
+func (s *sizeSynchronizer) repeatSynchronization(target *node) {
 	if target.size.isRetryScheduled.Swap(true) {
 		return
 	}
 	time.AfterFunc(sizeRetryInterval, func() {
 		target.size.isRetryScheduled.Store(false)
-		fs.withOpenFile(target, func() {
-			_ = fs.lockAndSynchronizeSize(caller{}, claimData(target, loftlock.PR)) // It schedules the next attempt.
+		s.withOpenFile(target, func() {
+			_ = s.lockAndSynchronizeSize(caller{}, claimData(target, loftlock.PR)) // It schedules the next attempt.
 		})
 	})
 }
 
 // lockAndSynchronizeSize is synchronizeSize under required, which is a claim on a write lock.
-func (fs *fileSystem) lockAndSynchronizeSize(from caller, required claim) error {
-	return fs.withSizeLocks(from, required.node, func() error {
-		fs.waitForRefreshes(required.node)
-		return fs.synchronizeSize(from, required.node)
+func (s *sizeSynchronizer) lockAndSynchronizeSize(from caller, required claim) error {
+	return s.withSizeLocks(from, required.node, func() error {
+		s.waitForRefreshes(required.node)
+		return s.synchronizeSize(from, required.node)
 	}, required)
 }

@@ -37,11 +37,12 @@ type sizeRefresh struct {
 }
 
 // raiseKernelSize makes the kernel's size at least size. It needs the size's mutex.
-func (fs *fileSystem) raiseKernelSize(from caller, target *node, size uint64) {
+func (s *sizeSynchronizer) raiseKernelSize(from caller, target *node, size uint64) {
+	fs := s.fs
 	defer func() { target.size.minimum = size }()
 	// The notification sets the size and then locks the last page, which a pending read may have locked.
 	notification := startBackgroundCall(func() {
-		_ = fs.notifyKernel(target, func() error { return fs.kernel.RaiseSize(target.id, size) })
+		_ = fs.notifier.notifyKernel(target, func() error { return fs.kernel.RaiseSize(target.id, size) })
 	})
 	descriptor := noDescriptor
 	defer func() { closeDescriptor(descriptor) }()
@@ -50,11 +51,11 @@ func (fs *fileSystem) raiseKernelSize(from caller, target *node, size uint64) {
 			return
 		}
 		// A write's reply also raises the size. A notification that has not reached the kernel would undo a later truncation.
-		if !notification.isBlocked() || fs.countDataRequests(target) == 0 {
+		if !notification.isBlocked() || fs.pages.countDataRequests(target) == 0 {
 			continue
 		}
 		if !isOpened {
-			descriptor, isOpened = fs.openKernelFile(from, target), true
+			descriptor, isOpened = fs.notifier.openKernelFile(from, target), true
 		}
 		var cached unix.Statx_t
 		err := readCachedStat(descriptor, "", &cached)
@@ -67,18 +68,19 @@ func (fs *fileSystem) raiseKernelSize(from caller, target *node, size uint64) {
 
 // setKernelSize gives the kernel the size and the permissions in expected, and then narrows its bounds. No notification
 // lowers the size, so this process calls stat on its own mount until the kernel has accepted a reply.
-func (fs *fileSystem) setKernelSize(from caller, target *node, expected *unix.Statx_t) error {
-	descriptor := fs.openKernelFile(from, target)
+func (s *sizeSynchronizer) setKernelSize(from caller, target *node, expected *unix.Statx_t) error {
+	fs := s.fs
+	descriptor := fs.notifier.openKernelFile(from, target)
 	if descriptor == noDescriptor {
 		// The file is only mapped. A short read lowers the size, and a writeback would omit the stores past it.
 		if target.size.minimum < expected.Size {
-			fs.invalidateInode(target, attributesOnly, 0)
-			fs.raiseKernelSize(from, target, expected.Size)
+			fs.notifier.invalidateInode(target, attributesOnly, 0)
+			s.raiseKernelSize(from, target, expected.Size)
 		}
 		target.size.mayHaveOldPermissions = false // Another search would fail too.
 		return nil
 	}
-	fs.invalidateInode(target, attributesOnly, 0) // The kernel now discards the replies in transit.
+	fs.notifier.invalidateInode(target, attributesOnly, 0) // The kernel now discards the replies in transit.
 	bounds, refresh := &target.size, &sizeRefresh{target: target, size: expected.Size}
 	// A refresh sets the size and then drops pages, which may wait for the caller's reply. So its end is not awaited.
 	finished := make(chan struct{}, 1)
@@ -105,7 +107,7 @@ func (fs *fileSystem) setKernelSize(from caller, target *node, expected *unix.St
 			return nil
 		}
 		if cached.Size < expected.Size && !isRaised { // Linux 7.3 lets no reply do that while it finishes an extending write.
-			fs.raiseKernelSize(from, target, expected.Size)
+			s.raiseKernelSize(from, target, expected.Size)
 			isRaised = true
 			continue
 		}
@@ -119,7 +121,7 @@ func (fs *fileSystem) setKernelSize(from caller, target *node, expected *unix.St
 			}
 			bounds.refreshCount.Add(zeroingCount)
 			refreshes.Go(func() {
-				fs.refreshKernelSize(descriptor, refresh)
+				s.refreshKernelSize(descriptor, refresh)
 				bounds.refreshCount.Add(-zeroingCount)
 				finishedCount.Add(1)
 				select {
@@ -138,25 +140,25 @@ func (fs *fileSystem) setKernelSize(from caller, target *node, expected *unix.St
 
 // synchronizePermissions precedes the reply to a GETATTR, under its locks. If the kernel discards that reply, it checks
 // the caller's permission with the attributes that it has.
-func (fs *fileSystem) synchronizePermissions(from caller, target *node) error {
+func (s *sizeSynchronizer) synchronizePermissions(from caller, target *node) error {
 	target.size.mutex.Lock()
 	defer target.size.mutex.Unlock()
 	if !target.size.mayHaveOldPermissions {
 		return nil
 	}
 	if target.isRegular() {
-		return fs.synchronizeSizeLocked(from, target)
+		return s.synchronizeSizeLocked(from, target)
 	}
 	var stat unix.Statx_t
 	if err := readStat(target.descriptor, "", &stat); err != nil {
 		return err
 	}
-	return fs.setKernelSize(from, target, &stat)
+	return s.setKernelSize(from, target, &stat)
 }
 
 // refreshKernelSize makes the kernel request the attributes of descriptor, which is on this mount.
-func (fs *fileSystem) refreshKernelSize(descriptor int, refresh *sizeRefresh) {
-	fs.runOwnRequests(refresh, func() {
+func (s *sizeSynchronizer) refreshKernelSize(descriptor int, refresh *sizeRefresh) {
+	s.runOwnRequests(refresh, func() {
 		// A read that locks its page before this thread does may have to fail.
 		defer raiseThreadPriority()()
 		_ = readCurrentStat(descriptor, new(unix.Statx_t)) // The caller checks the effect.
@@ -178,29 +180,30 @@ func raiseThreadPriority() (restore func()) {
 }
 
 // runOwnRequests runs call, whose requests to this mount take no lock. refresh is nil if they are for the root.
-func (fs *fileSystem) runOwnRequests(refresh *sizeRefresh, call func()) {
-	fs.runBlockingCall(func() {
+func (s *sizeSynchronizer) runOwnRequests(refresh *sizeRefresh, call func()) {
+	s.fs.notifier.runBlockingCall(func() {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		threadID := uint32(unix.Gettid())
-		fs.ownThreads.Store(threadID, refresh)
-		defer fs.ownThreads.Delete(threadID)
+		s.ownThreads.Store(threadID, refresh)
+		defer s.ownThreads.Delete(threadID)
 		call()
 	})
 }
 
 // isOwnRequest reports whether the thread is in runOwnRequests.
-func (fs *fileSystem) isOwnRequest(threadID uint32) bool {
-	_, isOwn := fs.ownThreads.Load(threadID)
+func (s *sizeSynchronizer) isOwnRequest(threadID uint32) bool {
+	_, isOwn := s.ownThreads.Load(threadID)
 	return isOwn
 }
 
 // waitForRefreshes precedes a growth of the file. It needs the write lock, and gives up if the refreshes may wait for a
 // request that needs another grant.
-func (fs *fileSystem) waitForRefreshes(target *node) {
+func (s *sizeSynchronizer) waitForRefreshes(target *node) {
+	fs := s.fs
 	for isForced := true; isForced && target.size.refreshCount.Load() > 0; time.Sleep(refreshPollInterval) {
 		fs.mutex.Lock()
-		isForced = fs.forcePageRequests(target) &&
+		isForced = fs.pages.forcePageRequests(target) &&
 			!slices.ContainsFunc(target.cache.pageRequests, func(request *pageRequest) bool { return request.isRepeated })
 		fs.mutex.Unlock()
 	}
@@ -211,15 +214,15 @@ func (fs *fileSystem) waitForRefreshes(target *node) {
 //
 // A read that has locked its page just after answerOwnRequest blocks such a refresh, which would then zero the new data.
 // So that read fails, and the kernel repeats it once.
-func (fs *fileSystem) endOutdatedRefreshes(target *node) (haveEnded bool) {
+func (s *sizeSynchronizer) endOutdatedRefreshes(target *node) (haveEnded bool) {
 	for deadline := time.Now().Add(blockedCallTimeout); target.size.refreshCount.Load() > 0; time.Sleep(refreshPollInterval) {
 		switch {
 		case time.Now().Before(deadline):
-		case fs.hasRunnableRefresh(target):
+		case s.hasRunnableRefresh(target):
 			deadline = time.Now().Add(blockedCallTimeout)
-		case fs.failPageReads(target, target.size.getRefreshedTail()):
+		case s.fs.pages.failPageReads(target, target.size.getRefreshedTail()):
 			deadline = time.Now().Add(blockedCallTimeout)
-		case fs.countDataRequests(target) > 0:
+		case s.fs.pages.countDataRequests(target) > 0:
 			return false
 		}
 	}
@@ -227,8 +230,8 @@ func (fs *fileSystem) endOutdatedRefreshes(target *node) (haveEnded bool) {
 }
 
 // hasRunnableRefresh reports whether a refresh of target waits only for a processor.
-func (fs *fileSystem) hasRunnableRefresh(target *node) bool {
-	for key, value := range fs.ownThreads.Range {
+func (s *sizeSynchronizer) hasRunnableRefresh(target *node) bool {
+	for key, value := range s.ownThreads.Range {
 		threadID, _ := key.(uint32)
 		if refresh, _ := value.(*sizeRefresh); refresh != nil && refresh.target == target {
 			if state, _ := callerinfo.ReadActivity(threadID); state == "R" {
@@ -245,8 +248,8 @@ func (k *kernelSize) getRefreshedTail() byteRange {
 }
 
 // answerOwnRequest fills out if the request is from runOwnRequests, whose caller has the size's mutex.
-func (fs *fileSystem) answerOwnRequest(from caller, target *node, out *fuse.Attr) (isAnswered bool, err error) {
-	value, _ := fs.ownThreads.Load(from.threadID)
+func (s *sizeSynchronizer) answerOwnRequest(from caller, target *node, out *fuse.Attr) (isAnswered bool, err error) {
+	value, _ := s.ownThreads.Load(from.threadID)
 	refresh, isOwn := value.(*sizeRefresh)
 	if !isOwn {
 		return false, nil
@@ -260,7 +263,7 @@ func (fs *fileSystem) answerOwnRequest(from caller, target *node, out *fuse.Attr
 		return true, unix.ECANCELED
 	}
 	// A refresh that waits for the next grant would keep the size too small meanwhile, which is worse than too large.
-	if fs.hasPageRequest(target) && fs.getLock(lockKey{target, writeSlot}).Mode() == loftlock.NoMode {
+	if s.fs.pages.hasPageRequest(target) && s.fs.locks.getLock(lockKey{target, writeSlot}).Mode() == loftlock.NoMode {
 		return true, unix.ECANCELED
 	}
 	out.Size = refresh.size

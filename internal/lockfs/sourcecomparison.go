@@ -83,7 +83,7 @@ const allMountsName = "mounts"
 func (c *sourceComparison) listDeclarations(name string) []declaration {
 	return []declaration{
 		{"format/" + name, c.handleFormat, "has another format of file handles"},
-		newLockspaceDeclaration("lockspace/"+name, c.fs.lockspace, c.fs.usesPassthrough()),
+		newLockspaceDeclaration("lockspace/"+name, c.fs.lockspace, c.fs.passthrough.usesPassthrough()),
 	}
 }
 

@@ -96,7 +96,7 @@ func (fs *fileSystem) monitorSourceHealth() {
 func (fs *fileSystem) handleCountedRequest(request fusedev.Request, buffer []byte) (reply []byte) {
 	fs.monitor.activeRequestCount.Add(1)
 	defer fs.monitor.activeRequestCount.Add(-1)
-	if fs.isRefusedOpen(request) {
+	if fs.lostLocks.isRefusedOpen(request) {
 		return request.EncodeFailure(unix.EIO)
 	}
 	if request.IsChange() {

@@ -121,8 +121,8 @@ func (r *subdirectoryRoot) startServing(device fusedev.Device) (stop func()) {
 func (fs *fileSystem) changeRootID(nodeID uint64) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	delete(fs.nodesByID, fs.root.id)
-	fs.root.id, fs.nodesByID[nodeID] = nodeID, fs.root
+	delete(fs.nodes.byID, fs.root.id)
+	fs.root.id, fs.nodes.byID[nodeID] = nodeID, fs.root
 }
 
 // listRootNames returns mountlink.Device.RootNames.

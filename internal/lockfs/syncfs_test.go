@@ -23,7 +23,7 @@ func encodeRequest(f *fixture, in any) fusedev.Request {
 func TestSyncfsIsNegotiatedAndReachesSource(t *testing.T) {
 	t.Parallel()
 	f, buffer := &fixture{TB: t}, make([]byte, pageBytes)
-	fs := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem()}
+	fs := (&fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem()}).connectComponents()
 	fs.protocol = newProtocolServer(fs, 0)
 	reply := fs.handleRequest(encodeRequest(f, fuse.InitIn{
 		InHeader: fuse.InHeader{Opcode: uint32(fusedev.OpcodeInit)}, Major: 7, Minor: 47,

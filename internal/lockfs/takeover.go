@@ -82,7 +82,8 @@ func (p *predecessor) requestState(settings *mountSettings) error {
 }
 
 // takeOverMount begins to serve the mount of previous. After an error that process still serves it.
-func (fs *fileSystem) takeOverMount(previous *predecessor) (err error) {
+func (l *lifecycle) takeOverMount(previous *predecessor) (err error) {
+	fs := l.fs
 	defer previous.Close()
 	defer func() { previous.sendFailure(err) }()
 	if err := previous.checkPeer(); err != nil {
@@ -96,10 +97,10 @@ func (fs *fileSystem) takeOverMount(previous *predecessor) (err error) {
 	if fs.mountDevice, err = readDevice(fs.mountpoint); err != nil {
 		return err
 	}
-	if err := fs.openLockRecords(previous.state.Incarnation); err != nil {
+	if err := fs.lostLocks.openLockRecords(previous.state.Incarnation); err != nil {
 		return err
 	}
-	fs.extendCacheDeadline(max(previous.state.CacheTimeout, mountlink.MaxCacheTimeout)) // It covers the predecessor's replies.
+	fs.notifier.extendCacheDeadline(max(previous.state.CacheTimeout, mountlink.MaxCacheTimeout)) // It covers the predecessor's replies.
 	restorer := &tableRestorer{previous, fs, map[uint64]*node{}, map[uint64]*session{}}
 	for _, step := range []func() error{
 		restorer.restoreSource, restorer.restoreSessions, restorer.restoreDevice, restorer.restoreTables,
@@ -155,7 +156,7 @@ func (r *tableRestorer) restoreSessions() error {
 		close(restored.connected)
 		onConnected(link)
 	}
-	fs.setClient(r.inheritances[0].Client)
+	fs.lifecycle.setClient(r.inheritances[0].Client)
 	_, err = fs.declareLockspace(fs.lifetime)
 	r.isComparable = fs.newSourceComparison().registerMount(fs.lifetime) == nil
 	return errors.Join(err, fs.startSourceMonitor())
@@ -163,16 +164,16 @@ func (r *tableRestorer) restoreSessions() error {
 
 func (r *tableRestorer) restoreDevice() (err error) {
 	fs := r.fs
-	fs.kernel, fs.attached = fusedev.Device(r.getDescriptor(r.state.Device)), attachment{fs.mountpoint, r.state.StaleDevice}
+	fs.kernel, fs.lifecycle.attached = fusedev.Device(r.getDescriptor(r.state.Device)), attachment{fs.mountpoint, r.state.StaleDevice}
 	if fs.handover.listener, err = takeSocket[*net.UnixListener](r.predecessor, r.state.Listener, net.FileListener); err != nil {
 		return err
 	}
 	fs.root = &node{id: r.state.Nodes[0].ID} // restoreTables replaces it.
-	return fs.initializeServer(fs.lifetime, r.state.InitRequest)
+	return fs.lifecycle.initializeServer(fs.lifetime, r.state.InitRequest)
 }
 
 func (r *tableRestorer) waitForCommit() error {
-	err := r.fs.withDeviceDescriptors(func(descriptors ...int) error { return r.sendMessage(handoverMessage{}, descriptors...) })
+	err := r.fs.lifecycle.withDeviceDescriptors(func(descriptors ...int) error { return r.sendMessage(handoverMessage{}, descriptors...) })
 	if err == nil {
 		_, _, err = r.receiveMessage()
 	}
@@ -182,7 +183,7 @@ func (r *tableRestorer) waitForCommit() error {
 func (r *tableRestorer) startServing() {
 	fs := r.fs
 	link := fs.daemon.inheritedLink
-	fs.updateWatchdog(link)
+	fs.lifecycle.updateWatchdog(link)
 	fs.server.AddRequests(r.state.Requests)
 	fs.server.Start()
 	for _, inheritance := range r.inheritances {
@@ -194,7 +195,7 @@ func (r *tableRestorer) startServing() {
 	}
 	r.dropReferences()
 	for index, target := range r.state.RetainedInodes {
-		fs.closeAfterUnlock(r.getDescriptor(index), target)
+		fs.removals.closeAfterUnlock(r.getDescriptor(index), target)
 	}
 	if len(r.state.AccessLocks) == 0 {
 		fs.coverInheritedHandles(r.state.Handles)
@@ -205,7 +206,7 @@ func (r *tableRestorer) startServing() {
 	}
 	for _, saved := range r.state.Nodes {
 		if saved.Size.Minimum != saved.Size.Maximum { // The predecessor may have scheduled this.
-			fs.repeatSynchronization(r.nodes[saved.ID])
+			fs.sizes.repeatSynchronization(r.nodes[saved.ID])
 		}
 	}
 	fs.daemon.requestIncarnationUpdate() // The daemon may have restarted since the predecessor's query.

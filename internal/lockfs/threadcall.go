@@ -78,11 +78,11 @@ func (c threadCall) waitForEnd(timeout time.Duration, hasRequest, isAbandoned fu
 }
 
 // waitForCall is threadCall.waitForEnd for a call on this mount.
-func (fs *fileSystem) waitForCall(call threadCall, timeout time.Duration, isAbandoned func() bool) (hasEnded bool) {
-	return call.waitForEnd(timeout, func() bool { return fs.hasRequest(call.request) }, isAbandoned)
+func (t *writeCallTracker) waitForCall(call threadCall, timeout time.Duration, isAbandoned func() bool) (hasEnded bool) {
+	return call.waitForEnd(timeout, func() bool { return t.hasRequest(call.request) }, isAbandoned)
 }
 
 // hasRequest reports whether a request like expected is unanswered.
-func (fs *fileSystem) hasRequest(expected fusedev.Summary) bool {
-	return len(fs.server.ListUnanswered(func(request fusedev.Summary) bool { return request == expected })) > 0
+func (t *writeCallTracker) hasRequest(expected fusedev.Summary) bool {
+	return len(t.fs.server.ListUnanswered(func(request fusedev.Summary) bool { return request == expected })) > 0
 }

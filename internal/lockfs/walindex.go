@@ -22,12 +22,12 @@ func containsWALIndexByte(ranges []loftlock.HeldRange) bool {
 	return slices.ContainsFunc(ranges, func(held loftlock.HeldRange) bool { return held.Contains(walIndexByte) })
 }
 
-func (fs *fileSystem) isWALIndexRequest(request advisoryRequest) bool {
+func (t *advisoryTable) isWALIndexRequest(request advisoryRequest) bool {
 	if request.bytes != walIndexByte {
 		return false
 	}
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
+	t.fs.mutex.Lock()
+	defer t.fs.mutex.Unlock()
 	return request.node.isWALIndex()
 }
 
@@ -39,15 +39,15 @@ func (t *advisoryTable) hasWALIndexUser(state *advisoryLock) bool {
 	return slices.ContainsFunc(t.files[state.node].locks, func(other *advisoryLock) bool { return other.usesWALIndex })
 }
 
-func (fs *fileSystem) lockWALIndex(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
-	table := &fs.advisory
+func (t *advisoryTable) lockWALIndex(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
+	table := &t.fs.advisory
 	table.mutex.Lock()
 	isAllowed := request.mode == loftlock.EX || table.hasWALIndexUser(state)
 	table.mutex.Unlock()
 	if !isAllowed {
 		return loftlock.ErrWouldBlock
 	}
-	if err := fs.acquireRecordLock(ctx, request, state); err != nil {
+	if err := t.acquireRecordLock(ctx, request, state); err != nil {
 		return err
 	}
 	table.mutex.Lock()

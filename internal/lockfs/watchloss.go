@@ -79,7 +79,7 @@ func (t *moveTracker) findUsedDirectories() (isUsed map[*node]bool) {
 	var inodes []uint64
 	paths, _ := filepath.Glob("/proc/[0-9]*") // The pattern is valid.
 	for _, path := range paths {
-		if inode, isOnMount := fs.readMountInode(path + "/cwd"); isOnMount {
+		if inode, isOnMount := fs.notifier.readMountInode(path + "/cwd"); isOnMount {
 			inodes = append(inodes, inode)
 		}
 	}
@@ -91,7 +91,7 @@ func (t *moveTracker) findUsedDirectories() (isUsed map[*node]bool) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	for _, inode := range inodes {
-		addAncestors(fs.nodesByInode[inode])
+		addAncestors(fs.nodes.byInode[inode])
 	}
 	for _, opened := range fs.handles {
 		addAncestors(opened.node)

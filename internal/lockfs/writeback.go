@@ -23,10 +23,11 @@ const sectorBytes = 512
 // errSpaceUnknown says that a read must be repeated under the next grant of the write lock.
 var errSpaceUnknown = errors.New("the source may lack the space for the mapped pages")
 
-func (fs *fileSystem) writePages(from caller, opened *handle, in *fuse.WriteIn, data []byte) (length int, err error) {
+func (c *pageCache) writePages(from caller, opened *handle, in *fuse.WriteIn, data []byte) (length int, err error) {
+	fs := c.fs
 	defer func() {
 		if err != nil {
-			fs.recordWritebackError(opened.node, err)
+			c.recordWritebackError(opened.node, err)
 		}
 	}()
 	fs.mutex.Lock()
@@ -34,7 +35,7 @@ func (fs *fileSystem) writePages(from caller, opened *handle, in *fuse.WriteIn, 
 		cache.lastDirtyDrop = time.Now()
 	}
 	fs.mutex.Unlock()
-	fs.dropLaterPages(opened.node, int64(in.Offset)+int64(len(data)))
+	c.dropLaterPages(opened.node, int64(in.Offset)+int64(len(data)))
 	pin, err := fs.pinForWriteback(caller{}, opened.node) // The stores need not be those of from.
 	if err != nil {
 		return 0, err
@@ -61,7 +62,8 @@ func writeStores(descriptor int, data []byte, offset int64) error {
 
 // recordWritebackError fails each later close of the handles through which target may be mapped. The kernel gives err
 // only to the first close of any descriptor, whose result a program may not check.
-func (fs *fileSystem) recordWritebackError(target *node, err error) {
+func (c *pageCache) recordWritebackError(target *node, err error) {
+	fs := c.fs
 	isNew := false
 	fs.mutex.Lock()
 	for _, opened := range fs.handles {
@@ -78,16 +80,17 @@ func (fs *fileSystem) recordWritebackError(target *node, err error) {
 
 // writeRemotePages returns once the other nodes have written back their earlier stores to target. A node has dirty
 // pages only under the write lock in EX.
-func (fs *fileSystem) writeRemotePages(from caller, target *node) error {
+func (c *pageCache) writeRemotePages(from caller, target *node) error {
 	if !target.isRegular() {
 		return nil
 	}
-	return fs.withLocks(from, func() error { return nil }, claimData(target, loftlock.PR))
+	return c.fs.locks.withLocks(from, func() error { return nil }, claimData(target, loftlock.PR))
 }
 
 // checkSpaceForStores precedes the reply that gives the kernel pages, which opened has read at offset. It returns ENOSPC, and so
 // causes SIGBUS, if they are holes that the source has no space to fill. The caller has pinned the write lock.
-func (fs *fileSystem) checkSpaceForStores(from caller, opened *handle, pages []byte, offset int64, isRepeated bool) (err error) {
+func (c *pageCache) checkSpaceForStores(from caller, opened *handle, pages []byte, offset int64, isRepeated bool) (err error) {
+	fs := c.fs
 	target := opened.node
 	fs.mutex.Lock()
 	mayBeStored := target.cache.readWriteCount > 0
@@ -103,11 +106,11 @@ func (fs *fileSystem) checkSpaceForStores(from caller, opened *handle, pages []b
 	freeBytes, holeBytes := int64(usage.Bavail)*usage.Frsize, target.cache.holeBytes.Add(addedBytes)
 	switch read := (byteRange{offset, offset + int64(len(pages))}); {
 	case holeBytes <= freeBytes || opened.accessMode != unix.O_RDWR ||
-		!inspectFaultingProcess(func() bool { return fs.mayStore(from, target, read) }, true):
+		!inspectFaultingProcess(func() bool { return c.mayStore(from, target, read) }, true):
 		return nil
 	case holeBytes > addedBytes && !isRepeated:
 		// The revocation allocates the pages that have had a store, and drops those that have only been read.
-		fs.getLock(lockKey{target, writeSlot}).Release()
+		fs.locks.getLock(lockKey{target, writeSlot}).Release()
 		err = errSpaceUnknown
 	case isAllocated(opened.descriptor, read) || unix.Fallocate(opened.descriptor, unix.FALLOC_FL_KEEP_SIZE, offset, int64(len(pages))) == nil:
 	default:
@@ -118,9 +121,9 @@ func (fs *fileSystem) checkSpaceForStores(from caller, opened *handle, pages []b
 }
 
 // mayStore reports whether from has a writable shared mapping of any of pages in target.
-func (fs *fileSystem) mayStore(from caller, target *node, pages byteRange) bool {
+func (c *pageCache) mayStore(from caller, target *node, pages byteRange) bool {
 	return slices.ContainsFunc(listWritableMappings(from.threadID), func(mapping fileMapping) bool {
-		return mapping.device == fs.mountDevice && mapping.inode == target.inode &&
+		return mapping.device == c.fs.mountDevice && mapping.inode == target.inode &&
 			pages.overlaps(byteRange{mapping.offset, mapping.offset + mapping.addresses.end - mapping.addresses.start})
 	})
 }

@@ -54,8 +54,16 @@ type writeRequest struct {
 	hasEnded bool
 }
 
+// writeCallTracker relates the kernel's requests to the system calls that have caused them.
+type writeCallTracker struct {
+	fs *fileSystem
+	// accountsWriteCalls is set on Linux 6.9 and later, where each write adds its length to write_bytes of its thread.
+	accountsWriteCalls atomic.Bool
+}
+
 // beginWrite describes the request in, which is no writeback. The caller passes the result to endWrite.
-func (fs *fileSystem) beginWrite(from caller, target *node, in *fuse.WriteIn) *writeRequest {
+func (t *writeCallTracker) beginWrite(from caller, target *node, in *fuse.WriteIn) *writeRequest {
+	fs := t.fs
 	request := &writeRequest{
 		threadCall: newThreadCall(from, fusedev.OpcodeWrite, target),
 		isCached:   in.WriteFlags&fuse.WRITE_LOCKOWNER == 0, isLarge: in.Size >= minLargeWriteBytes,
@@ -74,7 +82,7 @@ func (fs *fileSystem) beginWrite(from caller, target *node, in *fuse.WriteIn) *w
 	mayBeSameCall := isSameThread && request.count == previous.count &&
 		request.accountedBytes-previous.accountedBytes < uint64(in.Size)
 	isSameCall := mayBeSameCall && in.Offset == previous.endOffset &&
-		(counters != "" && fs.isCallCounted(from.threadID) || counters == "" && previous.isLarge && previous.isStalled.Load())
+		(counters != "" && t.isCallCounted(from.threadID) || counters == "" && previous.isLarge && previous.isStalled.Load())
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	request.isContinuation = mayBeSameCall && target.lastWrite == previous
@@ -88,8 +96,8 @@ func (fs *fileSystem) beginWrite(from caller, target *node, in *fuse.WriteIn) *w
 }
 
 // isCallCounted reports whether the thread's I/O counters tell its current write from its previous one.
-func (fs *fileSystem) isCallCounted(threadID uint32) bool {
-	return fs.accountsWriteCalls.Load() || isSynchronousWrite(callerinfo.ReadCallArguments(threadID))
+func (t *writeCallTracker) isCallCounted(threadID uint32) bool {
+	return t.accountsWriteCalls.Load() || isSynchronousWrite(callerinfo.ReadCallArguments(threadID))
 }
 
 func isSynchronousWrite(number int, _ [6]uint64, isKnown bool) bool {
@@ -98,9 +106,9 @@ func isSynchronousWrite(number int, _ [6]uint64, isKnown bool) bool {
 }
 
 // endWrite precedes the end of the request's pin.
-func (fs *fileSystem) endWrite(target *node, request *writeRequest) {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
+func (t *writeCallTracker) endWrite(target *node, request *writeRequest) {
+	t.fs.mutex.Lock()
+	defer t.fs.mutex.Unlock()
 	request.hasEnded = true
 	if !request.mayContinue {
 		target.lastWrite = nil
@@ -118,17 +126,17 @@ func mayBeWriting(threadID uint32) bool {
 }
 
 // waitForNextRequest returns once the call of last has ended, isReplaced reports true, or nextRequestTimeout has passed.
-func (fs *fileSystem) waitForNextRequest(last *writeRequest, isReplaced func() bool) {
+func (t *writeCallTracker) waitForNextRequest(last *writeRequest, isReplaced func() bool) {
 	call := last.threadCall
 	threadID, deadline := call.request.ThreadID, time.Now().Add(nextRequestTimeout)
-	if !fs.waitForCall(call, blockedCallTimeout, isReplaced) && mayBeWriting(threadID) {
-		last.isStalled.Store(!fs.waitForCall(call, nextRequestTimeout, isReplaced))
+	if !t.waitForCall(call, blockedCallTimeout, isReplaced) && mayBeWriting(threadID) {
+		last.isStalled.Store(!t.waitForCall(call, nextRequestTimeout, isReplaced))
 	}
 	// A thread also sleeps interruptibly in a fault on its buffer, if that is a mapping on a FUSE file system.
 	mayBeInCall := func() bool {
 		content := callerinfo.ReadFile(threadID, "syscall")
 		return callerinfo.ReadIOCounters(threadID).GetCount(call.counter) == call.count &&
-			(isSynchronousWrite(callerinfo.ParseCallArguments(content)) || content == "" && last.isLarge && fs.isReadingPages(threadID))
+			(isSynchronousWrite(callerinfo.ParseCallArguments(content)) || content == "" && last.isLarge && t.fs.pages.isReadingPages(threadID))
 	}
 	for !isReplaced() && mayBeInCall() {
 		if time.Now().After(deadline) {
@@ -136,13 +144,14 @@ func (fs *fileSystem) waitForNextRequest(last *writeRequest, isReplaced func() b
 			return
 		}
 		time.Sleep(callPollInterval)
-		fs.waitForCall(call, time.Until(deadline), isReplaced)
+		t.waitForCall(call, time.Until(deadline), isReplaced)
 	}
 }
 
 // waitForWriteCall returns once no write to target is in or between its requests, during the revocation of its write
 // lock.
-func (fs *fileSystem) waitForWriteCall(target *node) {
+func (t *writeCallTracker) waitForWriteCall(target *node) {
+	fs := t.fs
 	// The call may wait for pending reads, in a fault on its buffer or when it drops pages.
 	getLastWrite := func() (request *writeRequest, hasEnded bool) {
 		fs.mutex.Lock()
@@ -150,7 +159,7 @@ func (fs *fileSystem) waitForWriteCall(target *node) {
 		if target.lastWrite == nil {
 			return nil, true
 		}
-		fs.forcePageRequests(target)
+		fs.pages.forcePageRequests(target)
 		return target.lastWrite, target.lastWrite.hasEnded
 	}
 	for start, smallCount := time.Now(), 0; ; {
@@ -171,7 +180,7 @@ func (fs *fileSystem) waitForWriteCall(target *node) {
 				current, _ := getLastWrite()
 				return current != request
 			}
-			fs.waitForNextRequest(request, isReplaced)
+			t.waitForNextRequest(request, isReplaced)
 		}
 		fs.mutex.Lock()
 		if target.lastWrite == request {
@@ -182,9 +191,9 @@ func (fs *fileSystem) waitForWriteCall(target *node) {
 }
 
 // waitForCachedWrite keeps a read from the data that an append may have cached at an outdated offset.
-func (fs *fileSystem) waitForCachedWrite(target *node) {
+func (t *writeCallTracker) waitForCachedWrite(target *node) {
 	// It fails only if the mount stops.
-	_ = fs.waitForRequests(fs.lifetime, func(request fusedev.Summary) bool {
+	_ = t.fs.lifecycle.waitForRequests(t.fs.lifetime, func(request fusedev.Summary) bool {
 		return request.NodeID == target.id && request.Opcode == fusedev.OpcodeWrite && !request.IsWriteback
 	})
 }

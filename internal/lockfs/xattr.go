@@ -31,7 +31,7 @@ func (fs *fileSystem) readExtendedAttributes(
 func (fs *fileSystem) GetXAttr(
 	cancel <-chan struct{}, header *fuse.InHeader, name string, value []byte,
 ) (uint32, fuse.Status) {
-	if fs.isOwnRequest(header.Pid) {
+	if fs.sizes.isOwnRequest(header.Pid) {
 		return 0, fuse.EACCES // The kernel does not cache this, and a capability overrides it.
 	}
 	if key, isVirtual := strings.CutPrefix(name, virtualAttributePrefix); isVirtual {
@@ -75,12 +75,12 @@ const virtualAttributePrefix = "system.loftlock."
 // getVirtualAttribute tells other clients of the lock manager how to lock a file; see docs/mount.md.
 func (fs *fileSystem) getVirtualAttribute(from caller, nodeID uint64, key string, value []byte) (uint32, fuse.Status) {
 	var content string
-	status := fs.withNode(nodeID, func(target *node) error {
+	status := fs.nodes.withNode(nodeID, func(target *node) error {
 		switch key {
 		case inodeFamily, flockFamily, fcntlFamily:
-			content = fs.lockspace + "\x00" + fs.getResource(key, target, loftlock.Write).Name
+			content = fs.lockspace + "\x00" + fs.locks.getResource(key, target, loftlock.Write).Name
 		case "access":
-			if fs.usesPassthrough() { // The mount sees neither the end of a mapping nor a read after its own crash.
+			if fs.passthrough.usesPassthrough() { // The mount sees neither the end of a mapping nor a read after its own crash.
 				return unix.EOPNOTSUPP
 			}
 			content = fs.getEntryAccessName(target)
@@ -90,7 +90,7 @@ func (fs *fileSystem) getVirtualAttribute(from caller, nodeID uint64, key string
 			fs.counters.byOpcode.Add(fusedev.OpcodeGetXAttr, -1) // The query does not count itself.
 			content = fs.counters.byOpcode.String()
 		case "barrier":
-			return fs.passCloseBarrier(from, target)
+			return fs.advisory.passCloseBarrier(from, target)
 		default:
 			return unix.ENODATA
 		}
@@ -144,7 +144,7 @@ func (fs *fileSystem) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name
 
 // RemoveXAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) RemoveXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	if fs.answerBarrierProbe(header.Pid, header.NodeId) {
+	if fs.notifier.answerBarrierProbe(header.Pid, header.NodeId) {
 		return fuse.ENODATA
 	}
 	return fs.withMetaLock(cancel, header, loftlock.EX, func(target *node) error {
