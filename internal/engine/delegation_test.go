@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/engine/delegation"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -172,4 +173,27 @@ func TestDelegationOfUnusedResourcesEnds(t *testing.T) {
 	c.stalled = c.engines[1]
 	c.lock(2, 0, []byte("f.50"), resource.EX, 0)
 	c.expectEvent(wire.EventGranted)
+}
+
+func TestScanDelegatesFewResources(t *testing.T) {
+	const directoryCount, frameCount = 200, 100
+	c := newTestCluster(t, 2, 256<<20, firstNodeMasters)
+	formatName := func(index int) []byte {
+		return fmt.Appendf(nil, "/shot%xz/f.%02d", index/frameCount, index*37%frameCount) // an order without read-ahead
+	}
+	for index := range directoryCount * frameCount {
+		c.lock(1, 0, formatName(index), resource.PR, wire.FlagAllowDelegation)
+		c.unlock(1, c.expectEvent(wire.EventGranted).Grants[0].Handle)
+	}
+	c.acquireDelegation(1, "/hot") // repeated reads are delegated although the scan has used up the burst
+	c.stalled = c.engines[1]
+	for index := range directoryCount * frameCount {
+		c.lock(0, index, formatName(index), resource.EX, 0)
+	}
+	recalledCount := directoryCount*frameCount - len(c.exchange())
+	if recalledCount == 0 || recalledCount > delegation.FirstReadBurst {
+		t.Errorf("%d writers wait for a recall, expected 1 to %d", recalledCount, delegation.FirstReadBurst)
+	}
+	c.resume()
+	c.expectEvents(wire.EventGranted, recalledCount)
 }

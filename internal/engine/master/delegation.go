@@ -64,6 +64,7 @@ type Delegator struct {
 
 	terms     map[arena.Cell]*term // by copy
 	heapCells int
+	admission delegation.AdmissionFilter
 	// endings holds the delegates that are to return everything, and whose links have lacked credit.
 	endings network.WaitQueue[ending]
 	// membersVersion counts the views that may have demoted or promoted a delegate.
@@ -124,9 +125,9 @@ func (d *Delegator) hasSpeculativeMemory() bool {
 	return store.ToBytes(d.heapCells) < d.CapBytes/capPerSpeculativeBytes
 }
 
-// selectAffordableKinds returns those of kinds for which the terms have memory. kinds has a bit for each kind of file.
+// selectAffordableKinds counts a read, and returns those of kinds that are worth a delegation. kinds has a bit for each kind of file.
 func (d *Delegator) selectAffordableKinds(cell arena.Cell, file resource.File, kinds uint8) uint8 {
-	if d.hasSpeculativeMemory() {
+	if kinds == 0 || d.hasSpeculativeMemory() && d.admission.AdmitFile(d.Now, uint32(cell), file) {
 		return kinds
 	}
 	for kind := range resource.Kind(resource.KindCount) {
