@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// FirstReadRate is the number of files a second that an AdmissionFilter admits at their first read, in bursts of FirstReadBurst.
-	FirstReadRate, FirstReadBurst = 1000, 4000
+	// FirstReadRate is the number of files a second that an AdmissionFilter admits at their first read.
+	FirstReadRate = 1000
+	// FirstReadBurst is the number that it admits at once.
+	FirstReadBurst = 4000
 
 	firstReadInterval = time.Second / FirstReadRate
 	fingerprintBits   = 11
