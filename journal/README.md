@@ -9,6 +9,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [Indexing byte ranges](byte-ranges-index.md)
 - [Hot shots of files that do not group](cohorts.md)
 - [Combining equal shared requests](combining.md)
+- [Limiting delegations at the first read](delegation-admission.md)
 - [Delegating CW](delegation-of-intention-modes.md)
 - [Delegating single resources](delegation-of-resources.md)
 - [Read-ahead of locked files](delegation-read-ahead.md)

@@ -94,7 +94,10 @@ func (w *holderWatch) mayBeHeld(ctx context.Context, origin accesslock.JobLock, 
 	}
 	expected := origin.Holder
 	if !slices.ContainsFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
-		return holder.Node == expected.Node && (holder.Sequence == 0 || holder.PID == expected.PID && holder.Sequence == expected.Sequence)
+		// An up-conversion raises the sequence number. With the same mode, a higher one is taken for the process's next lock.
+		isConverted := holder.Sequence > expected.Sequence && holder.Mode != expected.Mode
+		return holder.Node == expected.Node &&
+			(holder.Sequence == 0 || holder.PID == expected.PID && (holder.Sequence == expected.Sequence || isConverted))
 	}) {
 		return false
 	}
