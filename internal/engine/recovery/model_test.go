@@ -787,7 +787,7 @@ func parseViews(changes string) []modelView {
 
 // modelScenarios have up to two failures.
 var modelScenarios = []string{
-	"early: r01>2/3", "r2/31 r0>3", "r1 d0>3", "early: r03>2/1", "r1 d0>2",
+	"r01>2/3", "r2/31 r0>3", "r1 d0>3", "r03>2/1", "r1 d0>2", "early: r01>2/3", "early: r03>2/1",
 	"early master1: r0>2/3", "early reduced master1 client0: d01>2", "early reduced master1: r0>3/2 d13>2",
 }
 
