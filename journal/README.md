@@ -126,6 +126,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [Baseline](baseline.md)
 - [Attributing delays to their causes](delay-attribution.md)
 - [Measuring the loss of racks and workers](farm-benchmark.md)
+- [Earlier figures](earlier-figures.md)
 - [The studio and the farm on separate machines](final-runs-at-scale.md)
 - [The cost of each interface](interface-costs.md)
 - [Less time outside the engine](kernel-time.md)

@@ -58,3 +58,11 @@ None had a refusal, two holders or a sequence number out of order. While the nod
   I did not repeat the run, and this is in the known issues.
 - `wide-job` misses its share of local reads, with 78% against 90% and the simulator's 93%; I did not find out why. A creation's p99 was 315 ms, and the longest publication took 346 ms.
 - An idle worker had at most 29.3 MiB resident. The busiest server took 19 to 49% of a core, and the highest lock memory was 126 MB.
+
+## The comparison with da295f6 on one machine
+
+[performance.md](../docs/performance.md#one-machine) has the series of 583e71ef. Two earlier ones are not in it.
+
+- The first ran da295f6's daemons through `--daemon-binary`, and the candidate's too. A cluster from `init` starts at the epoch limit and demotes nobody for 64 s, so every failure waited for its fence:
+  `rack-loss` delayed 10 to 11% instead of 0.5%. Only its rows on workers are used, and only for the candidate.
+- In the second, the host starved three of six runs. In the worst, da295f6's `studio` had a p50 of 2.2 s, 410 suspensions and 2,338 violations, whose kind was not recorded. The candidate's starved run had a p50 of 0.13 s and none.

@@ -3,7 +3,7 @@
 The question was whether [takeover](takeover.md), [combining](combining.md) and [replay](replay.md) work at the studio's size, and what they cost
 beside the released a0055ae. All runs on 96 machines used one set of [virtual machines](separate-machines.md), with fresh daemons, `lease`
 fencing, `--names mixed`, 60 million resources and seed 1. a0055ae's daemons served e0c4fa2's load processes.
-[performance.md](../docs/performance.md#on-separate-machines) has the commands.
+[performance.md](earlier-figures.md#on-separate-machines) has the commands.
 
 No history had a violation, no request was refused, and no healthy node was suspended or demoted. Most merges ran with the checker's
 `maxStateBytes` raised to 12 GiB, which changes only the number of passes and halved their time.
