@@ -17,6 +17,7 @@ type LockDump struct {
 	// Waiting is in queue order and holds only waiters with an acknowledged ticket.
 	Waiting []LockEntry `json:"waiting"`
 	// DemotedNode, unless it is zero, is a silent node that may have further locks. If it is also MasterNode, none is listed.
+	// Otherwise it is the connected node if the dump may lack locks of that one.
 	DemotedNode uint32 `json:"demoted_node,omitempty"`
 	// OmittedCount is the number of entries beyond the size limit of a dump. For ranges it is a lower bound.
 	OmittedCount int `json:"omitted_count,omitempty"`

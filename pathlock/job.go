@@ -13,6 +13,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/client/session"
+	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -63,7 +64,7 @@ func queryRelatives(ctx context.Context, client *loftlock.Client, target loftloc
 	if errors.Is(err, loftlock.ErrUnavailable) {
 		return found, nil
 	}
-	found.waiters, found.isComplete = dump.Waiting, dump.DemotedNode == 0 || dump.DemotedNode != dump.MasterNode
+	found.waiters, found.isComplete = dump.Waiting, linksearch.HasLocalHolders(dump, client.Node())
 	local := slices.DeleteFunc(dump.Granted, func(holder loftlock.LockEntry) bool { return holder.Node != client.Node() })
 	if err != nil || len(local) == 0 {
 		return found, err

@@ -1,5 +1,6 @@
 // Package linksearch finds the path locks that can cover a file without holding the name of its inode. Those are the
-// locks that were granted before the file got to their path (journal/path-locks.md).
+// locks that were granted before the file got to their path (journal/path-locks.md). It also decides whether a dump
+// is complete, for all who look for holders.
 package linksearch
 
 import (

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
@@ -208,6 +209,12 @@ func (fs *fileSystem) listHolders(ctx context.Context, target loftlock.Resource)
 	}
 }
 
+// queryLocalLocks waits until the dump has the holders of this node with their processes.
+func (fs *fileSystem) queryLocalLocks(ctx context.Context, target loftlock.Resource) (loftlock.LockDump, error) {
+	return linksearch.WaitForLocalHolders(ctx, fs.client, func() (loftlock.LockDump, error) { return fs.queryLocks(ctx, target) })
+}
+
+// queryLocks returns a dump that can lack holders; see linksearch.HasAllHolders.
 func (fs *fileSystem) queryLocks(ctx context.Context, target loftlock.Resource) (dump loftlock.LockDump, err error) {
 	err = fs.runQuery(ctx, func() (err error) {
 		dump, err = fs.client.GetLocks(ctx, target)

@@ -33,7 +33,7 @@ func (s jobScope) isEnclosingJob(holder loftlock.LockEntry) bool {
 // resolveResource returns target in the lockspace of the innermost enclosing job that holds it.
 func (s jobScope) resolveResource(ctx context.Context, target loftlock.Resource) (loftlock.Resource, error) {
 	for range s.processes {
-		dump, err := s.fs.queryLocks(ctx, target)
+		dump, err := s.fs.queryLocalLocks(ctx, target)
 		index := slices.IndexFunc(dump.Granted, s.isEnclosingJob)
 		if err != nil || index < 0 {
 			return target, err

@@ -116,7 +116,9 @@ def query_relatives(hold: Requester, member: Member) -> Steps[Relatives]:
         for e in local
         if (pid := e["pid"]) and pid in (own_pid, *(ancestry["ancestors"] or ()))
     ]
-    is_complete = dump.get("demoted_node", -1) != dump["master_node"]
+    # A partial copy names this node if it lacks its locks. One without a sequence has no process.
+    is_complete = dump.get("demoted_node") not in (dump["master_node"], connection.node)
+    is_complete = is_complete and all(entry.get("sequence") for entry in local)
     return Relatives(holders, dump.get("waiting") or [], is_complete)
 
 

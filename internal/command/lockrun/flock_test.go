@@ -106,7 +106,9 @@ func TestSharedLockPassesWaitersOnlyInsideItsHolder(t *testing.T) {
 		session.SendEvents(wire.Event{Type: wire.EventFailed, ID: session.ExpectRequest(wire.RequestLock).ID, Status: wire.StatusWouldBlock})
 		for _, dump := range [][]byte{
 			[]byte(`{"granted": []}`), // of the name within the volume
-			[]byte(`{"granted": [], "demoted_node": 2, "omitted_count": 1}`),
+			fmt.Appendf(nil, `{"granted": [], "master_node": 99, "demoted_node": %d, "omitted_count": 1}`, fakedaemon.Node),
+			[]byte(`{"granted": [], "master_node": 99, "demoted_node": 99, "omitted_count": 1}`),
+			fmt.Appendf(nil, `{"granted": [{"node": %d, "mode": "PR"}]}`, fakedaemon.Node),
 			fmt.Appendf(nil, `{"granted": [{"node": %d, "pid": %d, "sequence": %d, "mode": "PR"}]}`, fakedaemon.Node, os.Getpid(), sequence),
 		} {
 			session.SendEvents(wire.Event{Type: wire.EventAdmin, ID: session.ExpectRequest(wire.RequestAdmin).ID, Payload: dump})
@@ -118,5 +120,26 @@ func TestSharedLockPassesWaitersOnlyInsideItsHolder(t *testing.T) {
 		grantNames(session, request)
 		confirmUnlock(session)
 		j.expectExit(0, "")
+	}
+}
+
+func TestNestedRunRepeatsDumpThatMayLackItsJob(t *testing.T) {
+	t.Parallel()
+	daemon := fakedaemon.Listen(t)
+	j := newRunJob(t, daemon.SocketPath, "/a", "true")
+	j.Env = append(j.Env, fmt.Sprint("LOFTLOCK_JOBS=", os.Getpid()))
+	j.start()
+	session := daemon.AcceptWithLease(time.Hour)
+	request := session.ExpectRequest(wire.RequestAdmin)
+	firstQuery := string(request.Payload)
+	for _, test := range []struct {
+		demotedNode uint32
+		isRepeated  bool
+	}{{fakedaemon.Node, true}, {99, true}, {98, false}} {
+		dump := fmt.Appendf(nil, `{"granted": [], "master_node": 99, "demoted_node": %d, "omitted_count": 1}`, test.demotedNode)
+		session.SendEvents(wire.Event{Type: wire.EventAdmin, ID: request.ID, Payload: dump})
+		if request = session.ExpectRequest(wire.RequestAdmin); (string(request.Payload) == firstQuery) != test.isRepeated {
+			t.Fatalf("%+v: the query %s follows %s", test, request.Payload, firstQuery)
+		}
 	}
 }

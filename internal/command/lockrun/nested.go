@@ -14,8 +14,8 @@ import (
 	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
 
-// queryInterval separates the queries for the holders of a name while the answer is incomplete.
-const queryInterval = 100 * time.Millisecond
+// reconnectInterval separates the attempts of connectThroughRestart.
+const reconnectInterval = 100 * time.Millisecond
 
 // exportGrants adds lock, which was requested for name, to linksearch.EnclosingVariable.
 func exportGrants(name string, lock heldLock) error {
@@ -82,21 +82,11 @@ func listResources(ctx context.Context, client *loftlock.Client, options Options
 func isSharedWithEnclosingRun(
 	ctx context.Context, client *loftlock.Client, target loftlock.Resource, mode loftlock.Mode,
 ) (bool, error) {
-	for {
-		dump, err := client.GetLocks(ctx, target)
-		isShared := slices.ContainsFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
-			return holder.Mode.Covers(mode) && !holder.Mode.ConflictsWith(mode) && holder.Node == client.Node() &&
-				linksearch.IsEnclosingGrant(target.Name, holder.Sequence)
-		})
-		if isShared || dump.DemotedNode == 0 && !errors.Is(err, loftlock.ErrUnavailable) {
-			return isShared, err
-		}
-		select {
-		case <-time.After(queryInterval):
-		case <-ctx.Done():
-			return false, ctx.Err()
-		}
-	}
+	dump, err := linksearch.WaitForLocalHolders(ctx, client, func() (loftlock.LockDump, error) { return client.GetLocks(ctx, target) })
+	return slices.ContainsFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
+		return holder.Mode.Covers(mode) && !holder.Mode.ConflictsWith(mode) && holder.Node == client.Node() &&
+			linksearch.IsEnclosingGrant(target.Name, holder.Sequence)
+	}), err
 }
 
 // connectThroughRestart repeats a failed connection or greeting inside another run, whose job must survive a restart
@@ -115,6 +105,6 @@ func connectThroughRestart(ctx context.Context, later *reconnector, socketPath s
 		if ctx.Err() != nil || os.Getenv(linksearch.EnclosingVariable) == "" || time.Now().After(deadline) {
 			return nil, err
 		}
-		time.Sleep(queryInterval)
+		time.Sleep(reconnectInterval)
 	}
 }

@@ -104,7 +104,7 @@ func (s *Service) findQuery(token uint32) *query {
 
 func (s *Service) handleQueryEnd(sender view.MemberID, message peer.QueryEnd) {
 	pending := s.findQuery(message.Token)
-	if pending != nil && message.AbsentNode != 0 {
+	if pending != nil && message.AbsentNode != 0 && (pending.absentNode != s.findNodeNumber(s.Self) || message.Result == peer.QueryDemoted) {
 		pending.absentNode = message.AbsentNode
 	}
 	switch {

@@ -31,6 +31,14 @@ func (s *Service) findNodeNumber(id view.MemberID) uint32 {
 	return 0
 }
 
+// findAbsentNode returns a node whose locks the copy of group lacks, or zero. It prefers that of origin, which may need only its own.
+func (s *Service) findAbsentNode(group arena.Cell, origin view.MemberID) uint32 {
+	if number := s.findNodeNumber(origin); s.master.LacksNode(group, number) {
+		return number
+	}
+	return s.findNodeNumber(s.master.GetAbsentUser(group))
+}
+
 // handleQuery passes a query from the directory to the group's master.
 func (s *Service) handleQuery(_ view.MemberID, message peer.Query) {
 	switch master, generation, result := s.directory.RouteQuery(&message); {
@@ -52,7 +60,7 @@ func (s *Service) handleQueryMaster(_ view.MemberID, message peer.QueryMaster) {
 		s.endQuery(id, peer.QueryRetry)
 	case s.master.Seals.IsInChild(cell, message.File):
 		// A replay may yet move the absent user's locks into the child.
-		absentNode := s.findNodeNumber(s.master.GetAbsentUser(cell))
+		absentNode := s.findAbsentNode(cell, id.Origin)
 		network.Send(s.Network, id.Origin, peer.QueryEnd{Token: id.Token, Result: peer.QueryRedirected, AbsentNode: absentNode})
 	case action == peer.ActionDump:
 		s.sendDump(cell, &message.Query)
@@ -100,7 +108,7 @@ func (s *Service) sendDump(group arena.Cell, message *peer.Query) {
 	limit := int(min(max((s.Memory.Rebuild-s.Memory.GetUsedBytes())/entryBytes, minDumpEntries), maxDumpEntries))
 	started := &count{id: id, end: peer.QueryEnd{Token: id.Token, IsPinned: s.master.GetCopy(group).IsPinned()}}
 	started.end.OmittedCount = uint32(delegateCount) // each may hold a lock
-	started.end.AbsentNode = s.findNodeNumber(s.master.GetAbsentUser(group))
+	started.end.AbsentNode = s.findAbsentNode(group, id.Origin)
 	var cells []arena.Cell
 	if message.Range != nil {
 		holder := locktable.Holder{Owner: id.Origin, Range: message.Range}

@@ -8,13 +8,15 @@ import (
 )
 
 // startDump requires a dump that reports no omission to list, for each node, as many locks as its clients hold throughout.
+// One that names a third node as absent must do so for the exclusive locks of origin.
 func (s *simulation) startDump(origin *node, name string) {
 	state := s.model.getResource(resourceKey{name: name, kind: resource.Write})
 	firstHolders, firstStep := slices.Clone(state.holders), s.step
 	s.queryCounts[origin]++
 	s.tracef("node %d dumps %s", origin.member.ID, name)
 	origin.engine.DumpLocks(nil, []byte(name), resource.Write, func(dump wire.LockDump, err error) {
-		if s.queryCounts[origin]--; err != nil || dump.OmittedCount > 0 {
+		hasLocalHolders := dump.DemotedNode != 0 && dump.DemotedNode != origin.member.Node && dump.DemotedNode != dump.MasterNode
+		if s.queryCounts[origin]--; err != nil || dump.OmittedCount > 0 && !hasLocalHolders {
 			return
 		}
 		listedCounts := make(map[uint32]int)
@@ -26,6 +28,9 @@ func (s *simulation) startDump(origin *node, name string) {
 				continue
 			}
 			number := holder.client.node.member.Node
+			if dump.OmittedCount > 0 && (number != origin.member.Node || holder.mode != resource.EX) {
+				continue
+			}
 			if listedCounts[number]--; listedCounts[number] < 0 {
 				s.failf("dump: node %d omits a lock of %v on %s: %+v", origin.member.ID, holder.client, name, dump)
 			}
