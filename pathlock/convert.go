@@ -91,6 +91,7 @@ func (l *Lock) strengthenNames(ctx context.Context, mode loftlock.Mode, options 
 		return err
 	}
 	l.intentions.moveFrom(intentions)
+	l.intentionSequence = l.intentions.getSequence()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(extension.locks) > len(l.locks) {

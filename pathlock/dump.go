@@ -65,8 +65,8 @@ const treeProbeTimeout = time.Second
 func (r *Resolution) listTreeHolders(ctx context.Context, client *loftlock.Client) (holders []loftlock.LockEntry) {
 	ctx, cancel := context.WithTimeout(ctx, treeProbeTimeout)
 	defer cancel()
-	for _, name := range r.listTreeNames(false) {
-		target := loftlock.Resource{Lockspace: r.volume.lockspace, Name: name, Kind: guardKind}
+	for _, name := range r.listTreeNames().above {
+		target := name.Resource(guardKind)
 		probe, err := client.TryLock(ctx, target, loftlock.PR, loftlock.IgnoreWaiters())
 		if err == nil {
 			_ = probe.Unlock(ctx) // It is released in any case.

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -29,35 +27,22 @@ const (
 // recheckInterval bounds a wait for an intention whose holders are not all known.
 const recheckInterval = time.Second
 
-// listTreeNames returns the tree names of the directories above the path, and if includesPath also its own.
-func (r *Resolution) listTreeNames(includesPath bool) (treeNames []string) {
-	for index, names := range r.volume.trees {
-		name := resource.FormatTreeName(r.pathNames[index].Name)
-		for end := len(resource.FormatTreeName(names.family)); end < len(name) && end <= loftlock.MaxNameLength; {
-			treeNames = append(treeNames, name[:end])
-			end += 1 + strings.IndexByte(name[end+1:]+"/", '/')
-		}
-		if includesPath {
-			treeNames = append(treeNames, name)
-		}
-	}
-	return treeNames
-}
-
 // listIntentions returns the intention locks for a lock on the path in mode, and those that keep its symbolic links from being replaced.
 func (r *Resolution) listIntentions(mode loftlock.Mode) (intentions []loftlock.SetMember) {
 	if mode == loftlock.NL {
 		return nil
 	}
-	intention := loftlock.SetMember{Resource: loftlock.Resource{Lockspace: r.volume.lockspace, Kind: guardKind}, Mode: loftlock.CR}
+	intention := loftlock.SetMember{Mode: loftlock.CR}
 	if mode.Covers(loftlock.CW) {
 		intention.Mode = loftlock.PR
 	}
-	for _, intention.Resource.Name = range r.listTreeNames(false) {
+	for _, name := range r.listTreeNames().above {
+		intention.Resource = name.Resource(guardKind)
 		intentions = append(intentions, intention)
 	}
 	for _, link := range r.symlinks {
-		intention.Resource.Name, intention.Mode = resource.FormatLinkName(link.number), loftlock.PR
+		name := Name{Lockspace: r.volume.lockspace, Name: resource.FormatLinkName(link.number)}
+		intention.Resource, intention.Mode = name.Resource(guardKind), loftlock.PR
 		if link.isLast && mode.Covers(loftlock.CW) {
 			intention.Mode = loftlock.NL
 		} else if link.isLast {
@@ -66,11 +51,6 @@ func (r *Resolution) listIntentions(mode loftlock.Mode) (intentions []loftlock.S
 		intentions = append(intentions, intention)
 	}
 	return intentions
-}
-
-func (r *Resolution) sharesIntentions(other *Resolution) bool {
-	return r.volume.mount == other.volume.mount && r.volume.lockspace == other.volume.lockspace && r.volume.prefix == other.volume.prefix &&
-		path.Dir(r.Path) == path.Dir(other.Path) && other.Path != other.volume.mount.Mountpoint && slices.Equal(r.symlinks, other.symlinks)
 }
 
 // sharedIntention is a granted intention. The mutex of its intentionTable guards the fields.
@@ -167,6 +147,18 @@ func (s *intentionSet) hasAll(members []loftlock.SetMember) bool {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
 	return !slices.ContainsFunc(members, func(member loftlock.SetMember) bool { return s.held[member] == nil })
+}
+
+// getSequence returns the highest sequence number of the held intentions, which is above that of each earlier tree lock.
+func (s *intentionSet) getSequence() (sequence uint64) {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	for _, held := range s.held {
+		for _, lock := range held.locks {
+			sequence = max(sequence, lock.Sequence())
+		}
+	}
+	return sequence
 }
 
 func (s *intentionSet) getFailedMember() loftlock.SetMember {

@@ -24,6 +24,8 @@ type Lock struct {
 	locks      []*loftlock.Lock // one for each of resolution.Names
 	intentions *intentionSet
 	guards     *guardSet
+	// intentionSequence orders the lock after the tree locks above it, even if all its names are delegated.
+	intentionSequence uint64
 	// jobLockspaces replace the lockspaces of the names that an enclosing job holds.
 	jobLockspaces map[string]string
 	// pin is guarded by the mutex of watch.
@@ -102,17 +104,20 @@ func (l *Lock) acquireNames(
 		}
 		intentions, hasAllNames := resolution.listIntentions(mode), len(l.locks) == len(resolution.Names)
 		if hasAllNames && l.intentions.hasAll(intentions) {
+			l.intentionSequence = l.intentions.getSequence()
 			return nil
 		}
 		l.intentions.sendRequests(intentions)
-		// The first name is requested before the answers arrive, which saves their round trip.
-		if !hasAllNames {
+		// The first name is requested before the answers arrive, which saves their round trip. That of an opaque path
+		// follows them, so that its sequence number, which listings show, is the lock's.
+		isPipelined := !hasAllNames && !resolution.isOpaque
+		if isPipelined {
 			if err := l.acquireNextName(ctx, kind, mode, links, options); err != nil {
 				return err
 			}
 		}
 		err = l.intentions.waitForAnswers(ctx)
-		if errors.Is(err, loftlock.ErrWouldBlock) && !hasAllNames && l.locks[len(l.locks)-1].Path()&loftlock.PathQueued != 0 {
+		if errors.Is(err, loftlock.ErrWouldBlock) && isPipelined && l.locks[len(l.locks)-1].Path()&loftlock.PathQueued != 0 {
 			l.intentions.sendRequests(intentions) // The conflict may have ended during the wait.
 			err = l.intentions.waitForAnswers(ctx)
 		}
@@ -257,7 +262,7 @@ func (l *Lock) Sequence() uint64 {
 	// numbers, to the master of each name. So the next grant of any name is higher.
 	sequences := l.Sequences()
 	maps.DeleteFunc(sequences, func(name Name, _ uint64) bool { return l.resolution.isExclusionOnly(name) })
-	return max(slices.Max(slices.Collect(maps.Values(sequences))), l.guards.getSequence())
+	return max(slices.Max(slices.Collect(maps.Values(sequences))), l.intentionSequence, l.guards.getSequence())
 }
 
 // Sequences returns the sequence number of each name's grant, as listings show them.

@@ -80,6 +80,10 @@ type Resolution struct {
 	otherInodes map[uint64]bool
 	// resolvedName has Path, and inodeName is zero unless exists.
 	resolvedName, inodeName Name
+	// absoluteNames has the spellings of Path that start at the root directory.
+	absoluteNames []Name
+	// sharedInodes is the result of volume.listSharedInodes.
+	sharedInodes []uint64
 	// pathNames has the name of Path in each tree of volume.
 	pathNames []Name
 	// fcntlName is the resource of the file's fcntl locks on a Loftlock mount. It is set if the file exists.
@@ -203,6 +207,9 @@ func resolveNames(
 	if r.volume, err = cache.findVolume(deepest.device, r.Path, file.Lockspace, bootID); err != nil {
 		return nil, err
 	}
+	if r.sharedInodes, err = r.volume.listSharedInodes(inodes); err != nil {
+		return nil, err
+	}
 	r.addPathNames(file.Lockspace, typedName, r.volume.getPathFromOtherRoot(r.Path, bootID))
 	r.isOpaque = len(inodes) == 0 && r.volume.isPrivateRoot(deepest.number, bootID)
 	if r.volume.proxyName != "" {
@@ -257,6 +264,7 @@ func (r *Resolution) addPathNames(lockspace, typedName, otherPath string) {
 	}
 	sortNames(absoluteNames)
 	r.Names = slices.Compact(r.Names)
+	r.absoluteNames = slices.DeleteFunc(slices.Clone(r.Names), func(name Name) bool { return !path.IsAbs(name.Name) })
 	r.PrimaryIndex = slices.Index(r.Names, typed)
 	if typed.IsIntention {
 		r.PrimaryIndex = slices.Index(r.Names, resolved)

@@ -92,6 +92,8 @@ const (
 	anchorPhase guardPhase = iota
 	// treePhase and accessPhase have the guards, and summaryPhase makes the mounts lock a directory's entries one by one.
 	treePhase
+	// spellingPhase has the other tree names, so that a waiter for the locks below its directory holds none of those.
+	spellingPhase
 	summaryPhase
 	accessPhase
 	// barrierPhase has the locks that are released at once. They wait for open files, and for what earlier jobs have left.
@@ -113,15 +115,20 @@ func (p *guardPlan) addGuard(phase guardPhase, name Name, mode loftlock.Mode) {
 // addPath adds the locks of scope for r.
 func (p *guardPlan) addPath(r *Resolution, scope Scope, mode loftlock.Mode) error {
 	lockspace := r.volume.lockspace
+	volumeNames := r.listVolumeTreeNames()
+	anchors := volumeNames.above
 	if scope.Tree {
-		for _, name := range r.pathNames {
-			p.addGuard(treePhase, Name{Lockspace: lockspace, Name: resource.FormatTreeName(name.Name)}, mode)
+		anchors = append(anchors, volumeNames.own...)
+		for _, name := range volumeNames.own {
+			p.addGuard(treePhase, name, mode)
+		}
+		for _, name := range r.listTreeNames().own[len(volumeNames.own):] {
+			p.addGuard(spellingPhase, name, mode)
 		}
 	}
 	if r.IsOnMount() {
-		for _, name := range r.listTreeNames(scope.Tree) {
-			anchor := loftlock.Resource{Lockspace: lockspace, Name: name, Kind: anchorKind}
-			p[anchorPhase] = append(p[anchorPhase], loftlock.SetMember{Resource: anchor, Mode: loftlock.CR})
+		for _, name := range anchors {
+			p[anchorPhase] = append(p[anchorPhase], loftlock.SetMember{Resource: name.Resource(anchorKind), Mode: loftlock.CR})
 		}
 	}
 	if !scope.Enforce {
@@ -163,6 +170,8 @@ func (p *guardPlan) addPath(r *Resolution, scope Scope, mode loftlock.Mode) erro
 type guardSet struct {
 	table *intentionTable
 	locks []*loftlock.Lock
+	// barrierSequence is above the sequence numbers of the locks that have outlasted an earlier job.
+	barrierSequence uint64
 	// The mutex of table guards these: the callback of OnScopeBlocking, and the last waiter's mode.
 	callback   func(loftlock.Mode)
 	waiterMode loftlock.Mode
@@ -170,6 +179,7 @@ type guardSet struct {
 
 func (g *guardSet) getSequence() (sequence uint64) {
 	if g != nil {
+		sequence = g.barrierSequence
 		for _, lock := range g.locks {
 			sequence = max(sequence, lock.Sequence())
 		}
@@ -244,7 +254,7 @@ func (s *scopeRequest) createPlan(ctx context.Context) (guardPlan, error) {
 	err = callStorage(ctx, func() error { // It may outlast ctx.
 		cache, checkedMounts := newDirectoryCache(newListingCache(len(s.members))), map[string]bool{}
 		// The paths of the members in PR, and the resolutions of those in EX.
-		sharedPaths, writers := map[string]string{}, []*Resolution(nil)
+		sharedPaths, writers := map[Name]string{}, []*Resolution(nil)
 		for index, member := range request.members {
 			r, err := request.resolveFile(ctx, cache, index, nil)
 			if err != nil {
@@ -262,7 +272,9 @@ func (s *scopeRequest) createPlan(ctx context.Context) (guardPlan, error) {
 				return err
 			}
 			if s.scope.Tree && member.Mode == loftlock.PR {
-				sharedPaths[resource.FormatTreeName(r.pathNames[0].Name)] = r.Path
+				for _, name := range r.listTreeNames().own {
+					sharedPaths[name] = r.Path
+				}
 			} else if s.scope.Tree {
 				writers = append(writers, r)
 			}
@@ -276,9 +288,9 @@ func (s *scopeRequest) createPlan(ctx context.Context) (guardPlan, error) {
 }
 
 // checkNestedTrees refuses a set with a writer below one of its shared trees, whose paths sharedPaths has by tree name.
-func checkNestedTrees(sharedPaths map[string]string, writers []*Resolution) error {
+func checkNestedTrees(sharedPaths map[Name]string, writers []*Resolution) error {
 	for _, writer := range writers {
-		for _, name := range writer.listTreeNames(false) {
+		for _, name := range writer.listTreeNames().above {
 			if sharedPath, isShared := sharedPaths[name]; isShared {
 				return fmt.Errorf("%w: %q is exclusive, and below the shared tree %q: lock that tree exclusively, or only its other directories",
 					loftlock.ErrInvalid, writer.Path, sharedPath)
@@ -305,7 +317,7 @@ func (s *scopeRequest) runAttempt(ctx context.Context, guards *guardSet, timeout
 		timeout = idleReleaseTimeout
 	}
 	for phase, members := range requested {
-		isTry := session.HasNoWait(s.options) && (!s.scope.Enforce || guardPhase(phase) == treePhase)
+		isTry := session.HasNoWait(s.options) && (!s.scope.Enforce || guardPhase(phase) == treePhase || guardPhase(phase) == spellingPhase)
 		var notification loftlock.Option
 		if guardPhase(phase) != barrierPhase {
 			notification = guards.watchGuards()
@@ -314,6 +326,7 @@ func (s *scopeRequest) runAttempt(ctx context.Context, guards *guardSet, timeout
 		for batch := range slices.Chunk(members, guardBatchSize) {
 			locks, obstacle, err := s.lockBatch(ctx, batch, isTry, timeout, notification)
 			if err == nil && guardPhase(phase) == barrierPhase {
+				guards.barrierSequence = max(guards.barrierSequence, locks.Sequence())
 				err = locks.Unlock(ctx)
 			} else if err == nil {
 				guards.addLocks(batch, locks)
@@ -373,7 +386,7 @@ func (s *scopeRequest) moveIntoJobs(ctx context.Context, plan guardPlan) (moved 
 			}
 			indexes[member.Resource] = len(moved[phase])
 			switch guardPhase(phase) {
-			case treePhase, accessPhase:
+			case treePhase, spellingPhase, accessPhase:
 				if jobLockspaces[name], err = findJobLockspace(ctx, s.client, member); err != nil {
 					return moved, err
 				}

@@ -31,6 +31,8 @@ type Set struct {
 	distinct   []*session.Lock
 	intentions *intentionSet
 	guards     *guardSet
+	// intentionSequence is as in Lock.
+	intentionSequence uint64
 	// publishers make the changes to directories on NFS 3 visible.
 	publishers []func() error
 }
@@ -56,6 +58,7 @@ func lockMembers(ctx context.Context, client *loftlock.Client, members []Member,
 		return nil, err
 	}
 	set := &Set{client: client, files: request.files, distinct: request.names.ListLocks(), intentions: request.intentions}
+	set.intentionSequence = set.intentions.getSequence()
 	set.prepareFiles(ctx, request.members)
 	return set, nil
 }
@@ -125,7 +128,7 @@ func (s *Set) Sequence() (sequence uint64) {
 			}
 		}
 	}
-	return max(sequence, s.guards.getSequence())
+	return max(sequence, s.intentionSequence, s.guards.getSequence())
 }
 
 // Sequences is like [Lock.Sequences].

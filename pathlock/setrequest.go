@@ -124,7 +124,8 @@ func (s *setRequest) resolveFiles(ctx context.Context, indexes []int) (hasChange
 	}
 	for position, index := range indexes {
 		file, next := s.files[index], resolutions[position].withLinks(s.links[index])
-		if file.resolution == nil || !slices.Equal(file.resolution.Names, next.Names) || !slices.Equal(file.resolution.symlinks, next.symlinks) {
+		if last := file.resolution; last == nil || !slices.Equal(last.Names, next.Names) || !slices.Equal(last.symlinks, next.symlinks) ||
+			!slices.Equal(last.sharedInodes, next.sharedInodes) {
 			hasChanged = true
 			if file.jobLockspaces, err = next.findJobLockspaces(ctx, s.client, s.members[index].Kind, s.members[index].Mode); err != nil {
 				return false, s.newError(index, err)
@@ -199,11 +200,11 @@ func (s *setRequest) lockIntentions(ctx context.Context) (err error) {
 	var needed []loftlock.SetMember
 	owners := map[loftlock.SetMember]int{}
 	// The guard of an exclusive member stands for the intentions of the members below it, and would wait for them.
-	guardedNames := map[string]bool{}
+	guardedNames := map[loftlock.Resource]bool{}
 	for index, file := range s.files {
 		if s.isTree && s.members[index].Mode == loftlock.EX {
-			for _, name := range file.resolution.pathNames {
-				guardedNames[resource.FormatTreeName(name.Name)] = true
+			for _, name := range file.resolution.listTreeNames().own {
+				guardedNames[name.Resource(guardKind)] = true
 			}
 		}
 	}
@@ -212,7 +213,7 @@ func (s *setRequest) lockIntentions(ctx context.Context) (err error) {
 			continue
 		}
 		for _, intention := range file.resolution.listIntentions(s.members[index].Mode) {
-			if _, isKnown := owners[intention]; !isKnown && !guardedNames[intention.Resource.Name] {
+			if _, isKnown := owners[intention]; !isKnown && !guardedNames[intention.Resource] {
 				needed, owners[intention] = append(needed, intention), index
 			}
 		}

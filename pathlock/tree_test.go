@@ -23,6 +23,10 @@ func TestTreeLocks(t *testing.T) {
 	for name, test := range map[string]func(*fixture){
 		"Conflicts":                  testTreeConflicts,
 		"Sequences":                  testTreeSequences,
+		"SequenceOfMissingPath":      testTreeSequenceOfMissingPath,
+		"SequenceOfDelegatedReader":  testTreeSequenceOfDelegatedReader,
+		"OtherMachine":               testTreeExcludesOtherMachine,
+		"LinkToOwnAncestor":          testTreeThroughLinkToOwnAncestor,
 		"BindMount":                  testTreeThroughBindMount,
 		"SecondLockPassesWaiter":     testSecondLockPassesWaitingTree,
 		"WaiterYieldsToUnrelatedJob": testWaitingTreeYields,
@@ -132,12 +136,16 @@ func testTreeConflicts(f *fixture) {
 	}
 }
 
-func testTreeSequences(f *fixture) {
+func testTreeSequences(f *fixture) { f.expectRisingSequences("a") }
+
+func testTreeSequenceOfMissingPath(f *fixture) { f.expectRisingSequences("/missing" + f.root) }
+
+func (f *fixture) expectRisingSequences(directory string) {
 	var lastSequence uint64
-	for index := range 20 {
-		client, request := f.first, pathRequest{fmt.Sprint("a/v2/frame", index), loftlock.EX, false}
+	for index := range 40 {
+		client, request := f.first, pathRequest{fmt.Sprint(directory, "/v2/frame", index), loftlock.EX, false}
 		if index%2 == 1 {
-			client, request = f.second, pathRequest{"a", loftlock.EX, true}
+			client, request = f.second, pathRequest{directory, loftlock.EX, true}
 		}
 		lock := f.hold(client, request)
 		if lock.Sequence() <= lastSequence {
@@ -146,6 +154,44 @@ func testTreeSequences(f *fixture) {
 		lastSequence = lock.Sequence()
 		f.requireSuccess(lock.Unlock(f.ctx))
 	}
+}
+
+func testTreeSequenceOfDelegatedReader(f *fixture) {
+	members := []pathlock.Member{{File: loftlock.File{Path: f.root + "/a/v2/frame"}, Mode: loftlock.PR}}
+	readFile := func(client *loftlock.Client) uint64 {
+		lock := f.hold(client, pathRequest{members[0].File.Path, loftlock.PR, false}, loftlock.AllowDelegation())
+		f.requireSuccess(lock.Unlock(f.ctx))
+		set, err := pathlock.LockAll(f.ctx, client, members, loftlock.AllowDelegation())
+		f.requireSuccess(err)
+		f.requireSuccess(set.Unlock(f.ctx))
+		return min(lock.Sequence(), set.Sequence())
+	}
+	for range 3 {
+		for range 40 {
+			readFile(f.first)
+			readFile(f.second)
+		}
+		tree := f.hold(f.first, pathRequest{"a", loftlock.EX, true})
+		f.requireSuccess(tree.Unlock(f.ctx))
+		if sequence := min(readFile(f.first), readFile(f.second)); sequence <= tree.Sequence() {
+			f.Fatalf("a reader has the sequence %d after a tree lock with %d", sequence, tree.Sequence())
+		}
+	}
+}
+
+// Another file system at the same path has other volume names, like another machine's.
+func testTreeExcludesOtherMachine(f *fixture) {
+	tree := f.hold(f.first, pathRequest{"a", loftlock.EX, true})
+	f.expectConflictInShell(`mount -t tmpfs tmpfs a && exec "$0" run -n -E9 a/v2/frame true`)
+	f.requireSuccess(tree.Unlock(f.ctx))
+	f.holdPath(f.root+"/latest/frame", loftlock.EX)
+	f.expectConflictInShell(`mount -t tmpfs tmpfs "$PWD" && exec "$0" run -n -E9 --tree "$PWD/latest" true`)
+}
+
+func testTreeThroughLinkToOwnAncestor(f *fixture) {
+	f.requireSuccess(os.Symlink("..", "a/v2/parent"))
+	f.hold(f.first, pathRequest{f.root + "/a/v2/parent", loftlock.EX, true}, loftlock.NoWait())
+	f.expectConflict("a/comp", true)
 }
 
 func testTreeThroughBindMount(f *fixture) {

@@ -67,11 +67,21 @@ type tree struct {
 
 // getRootName returns the name of the mount point of mount, without a final slash.
 func (t tree) getRootName(mount *mountinfo.Info) string {
-	export := ""
-	if isNFS(mount) {
+	return t.family + strings.TrimSuffix(path.Join("/", t.base, getExport(mount), mount.Root), "/")
+}
+
+// getExport returns the server's directory that the source of mount names, or "".
+func getExport(mount *mountinfo.Info) (export string) {
+	switch mount.FSType {
+	case "nfs", "nfs4":
 		_, export, _ = strings.Cut(mount.Source, ":/")
+	case "ceph": // MONITORS:/DIRECTORY or USER@ID.NAME=/DIRECTORY
+		_, export, _ = strings.Cut(mount.Source, "/")
+	case "lustre": //nolint:misspell // A name. Its source is SERVERS:/NAME/DIRECTORY.
+		_, export, _ = strings.Cut(mount.Source, ":/")
+		_, export, _ = strings.Cut(export, "/")
 	}
-	return t.family + strings.TrimSuffix(path.Join("/", t.base, export, mount.Root), "/")
+	return export
 }
 
 func isNFS(mount *mountinfo.Info) bool { return mount.FSType == "nfs" || mount.FSType == "nfs4" }
@@ -177,8 +187,10 @@ func findVolume(device uint64, filePath, lockspace, bootID string) (found volume
 	return found, err
 }
 
+func getProxyFamily(mount *mountinfo.Info) string { return "//" + mount.FSType + "/path" }
+
 func getProxyName(mount *mountinfo.Info, filePath string) string {
-	return "//" + mount.FSType + path.Join("/path", mount.Source, mount.Root, filePath[len(mount.Mountpoint):])
+	return getProxyFamily(mount) + strings.TrimSuffix(path.Join("/", mount.Source, mount.Root, filePath[len(mount.Mountpoint):]), "/")
 }
 
 // readMounts is mountinfo.GetMounts, but the Root of each Loftlock mount starts at its source.

@@ -62,6 +62,9 @@ class GrantOwner(Protocol):
     ) -> Steps[None]:
         """Take the intentions that `grant` needs in `mode`."""
 
+    def raise_sequence(self, grant: Grant) -> None:
+        """Order `grant` after the tree locks above it."""
+
     def release_coverage(self, confirmation: Request | None) -> None:
         """Release the guards and the intentions."""
 
@@ -362,6 +365,7 @@ class Grant:
             self._check_held()
             yield from hold.extend_grant(self, mode, bool(flags), deadline)
         self._update_sequence()
+        hold.raise_sequence(self)
 
     def _weaken_handles(self, targets: list[tuple[Handle, Mode]]) -> list[Request]:
         """Convert each handle down to its target, and return the confirmations."""

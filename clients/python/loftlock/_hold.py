@@ -114,7 +114,7 @@ class Hold:
         if resolution.file:
             yield from self._add_locked_links(resolution)
         try:
-            symlinks = resolution.symlinks
+            directories = resolution.symlinks, resolution.shared_inodes
             while len(self.requests) < len(resolution.names):
                 if not resolution.path or (yield from self._begin_file(resolution)):
                     yield from self._try_remaining_names(resolution)
@@ -126,9 +126,9 @@ class Hold:
                     resolution = yield from resolve(self, True)
                     yield from self._add_locked_links(resolution)
                     yield from self._adopt_resolution(resolution)
-                    if resolution.symlinks != symlinks:  # The intentions cover other links.
-                        symlinks = resolution.symlinks
-                        yield from self._release_names(0)
+                    if directories != (resolution.symlinks, resolution.shared_inodes):
+                        directories = resolution.symlinks, resolution.shared_inodes
+                        yield from self._release_names(0)  # The intentions cover other ones.
             if resolution.volume.is_nfs3:
                 yield self._create_call(functools.partial(record_change_time, resolution))
         except LoftlockError:
@@ -137,6 +137,7 @@ class Hold:
         with mutex:
             for index, grant in enumerate(self.grants):
                 grant._activate([request.handles[index] for request in self.requests], resolution)
+                self.raise_sequence(grant)
                 connection.holds[grant] = self
         resolution.pin = None  # The grants keep it.
 
@@ -152,12 +153,14 @@ class Hold:
             return True
         self.release_coverage(None)
         intentions = Intentions.request(self, plan)
-        # The name is requested before the answers arrive, which saves their round trip.
-        yield from self._acquire_name_or_link(resolution.names[len(self.requests)])
+        # The name is requested before the answers arrive, which saves their round trip. That of an
+        # opaque path follows them, so that its sequence number, which listings show, is the lock's.
+        if is_pipelined := not resolution.is_opaque:
+            yield from self._acquire_name_or_link(resolution.names[len(self.requests)])
         if (yield from intentions.wait_for_answers(self)):
             return True
-        if self.requests[-1].handles[0].path & _wire.PATH_QUEUED:  # The conflict may have ended.
-            intentions.send_requests()
+        if is_pipelined and self.requests[-1].handles[0].path & _wire.PATH_QUEUED:
+            intentions.send_requests()  # The conflict may have ended.
             if (yield from intentions.wait_for_answers(self)):
                 return True
         yield from self._release_names(0)
@@ -230,6 +233,14 @@ class Hold:
             self.abandon()
             return False
         return True
+
+    def get_sequence(self) -> int:
+        """Return the highest sequence number of the granted requests, or 0."""
+        return max([h.sequence for request in self.requests for h in request.handles], default=0)
+
+    def raise_sequence(self, grant: Grant) -> None:
+        """Order `grant` after the tree locks above it, even if all its names are delegated."""
+        grant._sequence = max([grant._sequence, *[each.sequence for each in self.intentions]])
 
     def describe_conflict(self, error: Timeout, member: Member) -> None:
         """Make `error` name the holders that conflict with `member`."""

@@ -5,7 +5,7 @@ A lock never waits for one while it holds a name, so they are outside the lockin
 
 from __future__ import annotations
 
-import functools
+import itertools
 import math
 import time
 from typing import cast
@@ -20,8 +20,9 @@ from ._nameset import Key, NameSet, join_modes
 from ._options import LockOptions
 from ._path import Resolution
 from ._request import Request
-from ._resource import MAX_NAME_LENGTH, Kind, Mode
+from ._resource import Kind, Mode
 from ._steps import Steps
+from ._treenames import list_tree_names
 
 GUARD_KIND = Kind.OPEN
 # The job of a guard's holder takes this kind instead. The next holder waits for it.
@@ -36,33 +37,16 @@ _RECHECK_INTERVAL = 1.0  # bounds a wait for an intention whose holders are not 
 Plan = tuple[tuple[Key, Mode], ...]
 
 
-def format_tree_name(path_name: bytes) -> bytes:
-    """Return the name of the intention locks of the directory with `path_name`."""
-    return b"//tree/" + path_name.strip(b"/")
-
-
 def list_intentions(resolution: Resolution, mode: Mode) -> Plan:
     """Return the intentions of a lock in `mode`, which are the same for a directory's files."""
     if mode == Mode.NL:
         return ()
-    volume, plan = resolution.volume, cast("Plan", ())
-    for tree, name in zip(volume.trees, resolution.path_names):
-        directory = name.name.rstrip(b"/").rpartition(b"/")[0]
-        plan += _list_directories(volume.lockspace, tree.family, directory, mode.covers(Mode.CW))
+    volume, tree_mode = resolution.volume, Mode.PR if mode.covers(Mode.CW) else Mode.CR
+    plan = tuple(zip(list_tree_names(resolution).above, itertools.repeat(tree_mode)))
     for inode, is_last in resolution.symlinks:  # The mount then refuses to replace the link.
         last_mode = Mode.NL if mode.covers(Mode.CW) else Mode.CR
         plan += (((0, b"//link/%d" % inode, volume.lockspace), last_mode if is_last else Mode.PR),)
     return plan
-
-
-@functools.lru_cache(maxsize=256)
-def _list_directories(lockspace: bytes, family: bytes, directory: bytes, is_writer: bool) -> Plan:
-    plan = []
-    while len(directory) >= len(family):
-        if len(name := format_tree_name(directory)) <= MAX_NAME_LENGTH:
-            plan.append(((0, name, lockspace), Mode.PR if is_writer else Mode.CR))
-        directory = directory.rpartition(b"/")[0]
-    return tuple(reversed(plan))
 
 
 class Intentions:
@@ -72,6 +56,7 @@ class Intentions:
         self.plan = plan
         self.users: set[object] = set()
         self.sharing_deadline = 0.0
+        self.sequence = 0  # of the granted locks; above that of each earlier tree lock
         self._connection = connection
         self._names = NameSet(connection, "an intention lock", _OPTIONS)
         self._batch: Batch | None = None
@@ -109,6 +94,8 @@ class Intentions:
             yield from hold.wait_for_batch(self._batch)
         if self._batch.failures:
             return False
+        singles = [single.get_sequence() for single in self._single_holds]
+        self.sequence = max([self._names.get_sequence(), *singles])
         self.sharing_deadline = time.monotonic() + _SHARING_TIME
         self._connection.intentions[self.plan] = self
         return True

@@ -56,6 +56,9 @@ class Requester(Protocol):
     def try_acquire_member(self, member: Member) -> Steps[bool]:
         """Return false after a conflict or a timeout."""
 
+    def get_sequence(self) -> int:
+        """Return the highest sequence number of the granted requests, or 0."""
+
     def abandon(self, confirmation: Request | None = None) -> None:
         """Release every lock without waiting."""
 

@@ -90,7 +90,7 @@ class NameSet:
         with mutex:
             numbers = [h.sequence for r in self.waited_requests.values() for h in r.handles]
             numbers += [grant[2] for batch, _ in self._batches for grant in batch.grants.values()]
-        return max(numbers)
+        return max(numbers, default=0)
 
     def get_any_handle(self) -> int | None:
         """Return the handle of the same lock in each call. The caller holds `mutex`."""

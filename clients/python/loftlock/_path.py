@@ -54,6 +54,7 @@ class Resolution:
     """What a lock's name refers to at one moment."""
 
     __slots__ = (
+        "absolute_names",
         "common_names",
         "directory",
         "directory_change_time",
@@ -66,6 +67,7 @@ class Resolution:
         "path_names",
         "pin",
         "primary_index",
+        "shared_inodes",
         "symlinks",
         "traces",
         "volume",
@@ -76,6 +78,8 @@ class Resolution:
         self.primary_index = 0  # of the name that has the value block
         self.path = path  # absolute, without symbolic links
         self.traces: tuple[PathTrace, PathTrace]  # of a locked path; see _trace_path
+        self.absolute_names: list[ResourceName] = []  # the spellings of `path` from the root
+        self.shared_inodes: tuple[int, ...] = ()  # see Volume.list_shared_inodes
         self.path_names: list[ResourceName] = []  # the name of `path` in each tree of `volume`
         self.common_names: list[ResourceName] = []  # a valid value block needs theirs
         self.directory = b""  # the nearest existing one above `path`
@@ -210,12 +214,15 @@ def _resolve_names(
     volume = find_volume(deepest.st_dev, resolved.name, lockspace, boot_id)
     if other_path := volume.get_path_from_other_root(resolved.name, boot_id):
         bisect.insort(names, ResourceName(lockspace, other_path))
+        resolution.primary_index = names.index(resolved)
     if path != resolved.name and (typed_name := clean_path(path)) != resolved.name:
         is_relative = not typed_name.startswith(b"/")
         typed = ResourceName(lockspace, typed_name, is_relative and exists)
         if typed not in names:
             names.insert(0 if is_relative else bisect.bisect(names, typed), typed)
         resolution.primary_index = names.index(resolved if typed.is_intention else typed)
+    resolution.absolute_names = [name for name in names if name.name.startswith(b"/")]
+    resolution.shared_inodes = volume.list_shared_inodes(stats)
     resolution.common_names = [resolved]
     resolution.is_opaque = not stats and volume.is_private_root(deepest.st_ino, boot_id)
     resolution.volume = volume

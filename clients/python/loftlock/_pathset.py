@@ -64,11 +64,15 @@ class SetFile:
         if not self.leaf:
             return self.template
         resolution = copy.copy(self.template)
-        for field in ("names", "path_names", "common_names"):
+        for field in ("names", "absolute_names", "path_names", "common_names"):
             names = [
                 n._replace(name=self._replace_leaf(n.name)) for n in getattr(resolution, field)
             ]
             setattr(resolution, field, names)
+        if proxy_name := resolution.volume.proxy_name:
+            resolution.volume = resolution.volume._replace(
+                proxy_name=self._replace_leaf(proxy_name)
+            )
         resolution.path, resolution.file = self.get_destination(), self.status
         outer, whole = (
             trace._replace(
@@ -174,7 +178,7 @@ class _Directory:
     def _is_equal(self, template: Resolution) -> bool:
         """Return whether the earlier `template` has led to the same directory and names."""
         if template is not self._last_template:
-            fields = operator.attrgetter("names", "traces", "directory", "volume")
+            fields = operator.attrgetter("names", "traces", "directory", "volume", "shared_inodes")
             self._last_template, self._was_equal = (
                 template,
                 fields(template) == fields(self.template),

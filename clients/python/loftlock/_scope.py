@@ -23,7 +23,7 @@ from ._errors import (
     Timeout,
 )
 from ._hold import Hold
-from ._intention import GUARD_KIND, NESTED_KIND, format_tree_name, list_intentions
+from ._intention import GUARD_KIND, NESTED_KIND
 from ._interrupts import reraise_interrupt
 from ._job import Member, find_job_lockspace
 from ._nameset import Key, NameSet, join_modes
@@ -31,6 +31,7 @@ from ._options import LockOptions
 from ._path import Resolution, resolve_path
 from ._resource import Kind, Mode
 from ._steps import Steps
+from ._treenames import list_tree_names, list_volume_tree_names
 
 # A job below a tree may need a further lock or file before it can finish. So the tree lock waits
 # in attempts, and holds nothing during the pause between two, which is half as long.
@@ -43,10 +44,12 @@ _IDLE_RELEASE_TIMEOUT = 1.0
 _ACCESS_ATTRIBUTE = "system.loftlock.access"
 
 # The phases of an attempt. The anchors keep other jobs from renaming the directories on a mount.
+# The volume's tree names precede the others, so that a waiter for the locks below holds none.
 # The summary makes the mounts lock a directory's entries one by one. The last two are released at
 # once. They wait for what earlier jobs have left, and for open files.
-_ANCHOR, _TREE, _SUMMARY, _ACCESS, _NESTED, _OPEN = range(6)
-_KINDS = (Kind.WRITE, GUARD_KIND, Kind.WRITE, GUARD_KIND, NESTED_KIND, Kind.OPEN)
+_ANCHOR, _TREE, _SPELLING, _SUMMARY, _ACCESS, _NESTED, _OPEN = range(7)
+_GUARD_PHASES = (_TREE, _SPELLING, _ACCESS)
+_KINDS = (Kind.WRITE, GUARD_KIND, GUARD_KIND, Kind.WRITE, GUARD_KIND, NESTED_KIND, Kind.OPEN)
 
 _Plan = list[list[tuple[Key, Mode]]]  # by phase
 
@@ -62,35 +65,33 @@ def check_scope(files: list[tuple[bytes, Mode]]) -> None:
 def _create_plan(files: list[tuple[bytes, Mode]], options: LockOptions, boot_id: bytes) -> _Plan:
     plan: _Plan = [[] for _ in _KINDS]
     checked_mountpoints = set()
-    shared_paths: dict[bytes, bytes] = {}  # of the members in PR, by tree name
-    writer_paths: dict[bytes, bytes] = {}  # of a member in EX, by each tree name above it
+    shared_paths: dict[Key, bytes] = {}  # of the members in PR, by tree name
+    writer_paths: dict[Key, bytes] = {}  # of a member in EX, by each tree name above it
     for path, mode in files:
         resolution = resolve_path(path, options.encoded_lockspace, boot_id, False)
         assert resolution
-        members = []
+        volume_names, names = list_volume_tree_names(resolution), list_tree_names(resolution)
+        members, anchors = [], volume_names.above
         if options.tree:
-            members += [(_TREE, format_tree_name(name.name)) for name in resolution.path_names]
-        own_names = [name for _, name in members]
-        names_above = [key[1] for key, _ in list_intentions(resolution, mode)]
-        names_above = [name for name in names_above if name.startswith(b"//tree/")]
-        if mode == Mode.PR:
-            shared_paths.update(dict.fromkeys(own_names, resolution.path))
-        else:
-            writer_paths.update(dict.fromkeys(names_above, resolution.path))
+            anchors += volume_names.own
+            members += [(_TREE if key in volume_names.own else _SPELLING, key) for key in names.own]
+            if mode == Mode.PR:
+                shared_paths.update(dict.fromkeys(names.own, resolution.path))
+            else:
+                writer_paths.update(dict.fromkeys(names.above, resolution.path))
         if resolution.volume.loftlock_mountpoint:
-            lockspace = resolution.volume.lockspace
-            plan[_ANCHOR] += [((0, name, lockspace), Mode.CR) for name in names_above + own_names]
+            plan[_ANCHOR] += [(key, Mode.CR) for key in anchors]
         if options.enforce:
             _check_enforceable(resolution, options.tree)
             if (mountpoint := resolution.volume.loftlock_mountpoint) not in checked_mountpoints:
                 checked_mountpoints.add(mountpoint)
                 _read_access_name(mountpoint)
-            members += _list_access_names(resolution)
-        for phase, name in members:
-            key = (0, name, resolution.volume.lockspace)
+            lockspace = resolution.volume.lockspace
+            members += [(p, (0, name, lockspace)) for p, name in _list_access_names(resolution)]
+        for phase, key in members:
             guard_mode = Mode.CW if mode == Mode.PR or phase == _SUMMARY else Mode.EX
             plan[phase].append((key, mode if phase == _OPEN else guard_mode))
-            if phase in (_TREE, _ACCESS):
+            if phase in _GUARD_PHASES:
                 plan[_NESTED].append((key, guard_mode))
     for name in shared_paths.keys() & writer_paths.keys():
         writer, tree = os.fsdecode(writer_paths[name]), os.fsdecode(shared_paths[name])
@@ -197,7 +198,7 @@ class ScopeRequest:
         for phase, kind in enumerate(_KINDS):
             modes = {}
             for (_, name, lockspace), mode in join_modes(plan[phase]).items():
-                if phase in (_TREE, _ACCESS):
+                if phase in _GUARD_PHASES:
                     member = Member(lockspace, name, kind, mode)
                     job_lockspaces[name] = yield from find_job_lockspace(hold, member)
                 guard_name = name.replace(b"inode/", b"access/") if phase == _OPEN else name
@@ -209,16 +210,16 @@ class ScopeRequest:
             hold.guards.append(names := NameSet(hold.connection, hold.name, options))
             request_name = functools.partial(self._request_name, names, phase)
             yield from names.acquire(modes, False, hold.wait_for_batch, request_name)
+            for grant in hold.grants:
+                grant._sequence = max(grant._sequence, names.get_sequence())
             if phase >= _NESTED:
                 yield from names.release(hold.get_query_timeout())
                 hold.guards.pop()
-        for grant in hold.grants:
-            grant._sequence = max(grant._sequence, *map(NameSet.get_sequence, hold.guards))
         return plan == (yield from self._create_plan())
 
     def _request_name(self, names: NameSet, phase: int, key: Key) -> Steps[None]:
         hold, member = self._hold, Member(key[2], key[1], _KINDS[phase], names.modes[key])
-        is_try = hold.is_try and (phase == _TREE or not hold.options.enforce)
+        is_try = hold.is_try and (phase in (_TREE, _SPELLING) or not hold.options.enforce)
         single = hold.create_member_hold(member, _wire.FLAG_TRY if is_try else 0, self._timeout)
         try:
             if not (yield from single.try_acquire_member(member)):

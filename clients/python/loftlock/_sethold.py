@@ -26,7 +26,7 @@ from ._errors import (
 )
 from ._grant import Grant
 from ._hold import Hold
-from ._intention import Intentions, format_tree_name, list_intentions
+from ._intention import Intentions, list_intentions
 from ._interrupts import mutex
 from ._job import find_job_lockspaces, is_in_job
 from ._links import add_links
@@ -38,6 +38,7 @@ from ._pathset import SetFile, list_members, resolve_files, revalidate_files
 from ._request import Request
 from ._resource import Mode
 from ._steps import OptionalCall, ReleaseCoroutine, Steps, Wait, run_steps, run_steps_async
+from ._treenames import list_tree_names
 from ._wire import FLAG_IGNORE_WAITERS
 
 _MAX_PIN_COUNT = 64  # bounds the descriptors that a set keeps
@@ -81,6 +82,7 @@ class SetHold(Hold):
         while not (yield from self._attempt_acquisition(names)):
             pass
         grant = SetGrant(self, names)
+        self.raise_sequence(grant)
         if self.files:
             pins = yield self._create_call(functools.partial(_prepare_files, self.files))
             grant._pins = pins
@@ -134,7 +136,7 @@ class SetHold(Hold):
             current = yield from self._resolve_files(indexes, granted)
             for index, file in zip(indexes, current):
                 self.files[index] = file
-            if [file.members for file in granted] == [file.members for file in current]:
+            if list(map(_get_coverage, granted)) == list(map(_get_coverage, current)):
                 return
 
     def _lock_intentions(self, names: NameSet) -> Steps[None]:
@@ -146,8 +148,10 @@ class SetHold(Hold):
             modes[key] = max(mode, modes.get(key, mode))
         # The guard of an exclusive member stands for the intentions of the members below it.
         for file in self.files if self.options.tree else ():
-            for name in file.create_resolution().path_names if file.mode == Mode.EX else ():
-                modes.pop((0, format_tree_name(name.name), name.lockspace), None)
+            for key in (
+                list_tree_names(file.create_resolution()).own if file.mode == Mode.EX else ()
+            ):
+                modes.pop(key, None)
         plan = tuple(sorted(modes.items()))
         if plan and not (self.intentions and set(plan) <= set(self.intentions[0].plan)):
             names.abandon()
@@ -250,6 +254,11 @@ class SetHold(Hold):
         """See Hold.release."""
         assert isinstance(self.grants[0], SetGrant)
         return self.grants[0]._release(confirm)
+
+
+def _get_coverage(file: SetFile) -> object:
+    """Return what determines the names and the intentions of `file`."""
+    return file.members, file.template.symlinks, file.template.shared_inodes
 
 
 def _prepare_files(files: list[SetFile]) -> dict[int, InodePin]:

@@ -6,6 +6,7 @@ import errno
 import functools
 import os
 import re
+import stat
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -50,9 +51,18 @@ class Tree(NamedTuple):
 
 @functools.lru_cache(maxsize=64)
 def _format_root_name(tree: Tree, mount: _Mount) -> bytes:
-    export = mount.source.partition(b":/")[2] if mount.type in _NFS_FILE_SYSTEMS else b""
-    root = clean_path(b"/".join([b"", tree.base, export, mount.root]))
+    root = clean_path(b"/".join([b"", tree.base, _get_export(mount), mount.root]))
     return tree.family + root.rstrip(b"/")
+
+
+def _get_export(mount: _Mount) -> bytes:
+    """Return the server's directory that the source of `mount` names, or b""."""
+    if mount.type == b"ceph":  # MONITORS:/DIRECTORY or USER@ID.NAME=/DIRECTORY
+        return mount.source.partition(b"/")[2]
+    export = mount.source.partition(b":/")[2]
+    if mount.type == b"lustre":  # SERVERS:/NAME/DIRECTORY
+        return export.partition(b"/")[2]
+    return export if mount.type in _NFS_FILE_SYSTEMS else b""
 
 
 class Volume(NamedTuple):
@@ -93,6 +103,22 @@ class Volume(NamedTuple):
         )
         return path[len(mount.mountpoint) :] if is_root else b""
 
+    def get_proxy_family(self) -> bytes:
+        """Return the start of `proxy_name`."""
+        return b"//%s/path" % self.mount.type
+
+    def list_shared_inodes(self, stats: list[os.stat_result]) -> tuple[int, ...]:
+        """Return the inode numbers of the directories among `stats` from the mount point down.
+
+        It is empty unless other machines have the same ones. Their mounts may spell the volume's
+        paths differently, as NFS 3 and 4 do.
+        """
+        if not self.is_cached or self.proxy_name:
+            return ()
+        mount_depth = self.mount.mountpoint.rstrip(b"/").count(b"/")
+        in_mount = stats[mount_depth - 1 :] if mount_depth else [os.stat(b"/"), *stats]
+        return tuple(status.st_ino for status in in_mount if stat.S_ISDIR(status.st_mode))
+
     def get_path_name(self, tree: Tree, path: bytes) -> bytes:
         """Return the name of the resolved `path` in one of `trees`."""
         path_in_mount = b"/" + path[len(self.mount.mountpoint) :].lstrip(b"/")
@@ -132,8 +158,8 @@ def find_volume(device: int, path: bytes, lockspace: bytes, boot_id: bytes) -> V
         volume = volume._replace(trees=(tree,))
         if family not in _PROXY_FILE_SYSTEMS:
             return volume
-        parts = [b"/path", mount.source, mount.root, path[len(mount.mountpoint) :]]
-        proxy_name = b"//" + mount.type + clean_path(b"/".join(parts))
+        parts = [b"", mount.source, mount.root, path[len(mount.mountpoint) :]]
+        proxy_name = volume.get_proxy_family() + clean_path(b"/".join(parts)).rstrip(b"/")
         return volume._replace(proxy_name=proxy_name, is_cached=True)
     trees = (Tree(prefix + b"path"),)
     return volume._replace(prefix=prefix, trees=trees, is_cached=True, is_nfs3=family == b"nfs")

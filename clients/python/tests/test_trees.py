@@ -1,13 +1,26 @@
+import contextlib
 import os
 import subprocess
 import sys
 import tempfile
 import unittest
+from unittest import mock
 
-from loftlock import DeadlockError, FileLock, Lock, Mode, MultiLock, StorageError, Timeout
+from loftlock import DeadlockError, FileLock, Lock, Mode, MultiLock, StorageError, Timeout, _volume
 
 from .cluster import get_binary
 from .support import TIMEOUT, ClusterTestCase, wait_until
+
+
+@contextlib.contextmanager
+def pretend_mount(mountpoint, type_and_source, minor_device):
+    """Make the package see a mount table with one entry."""
+    line = b"1 1 999:%d / %s rw - %s rw" % (minor_device, os.fsencode(mountpoint), type_and_source)
+    table = _volume._parse_mount_table(line)
+    with mock.patch.multiple(
+        _volume, _read_mount_table=lambda: table, _read_nfs_volume_id=lambda *_: 1
+    ):
+        yield
 
 
 class TreeTestCase(ClusterTestCase):
@@ -94,6 +107,50 @@ class TreeTest(TreeTestCase):
         self.hold(self.frame).release()
         tree.release()
         self.assertGreater(future.result(TIMEOUT), sequence)
+
+    def test_sequence_rises_after_tree(self):
+        def get_sequence(lock):
+            with lock:
+                return lock.sequence
+
+        for tree, options, read_count in (
+            ("/missing" + self.tree, {}, 0),
+            (self.tree, {"mode": Mode.PR, "allow_delegation": True}, 40),
+        ):
+            locks = [
+                lock_type(name, client=client, **options)
+                for lock_type, name in ((FileLock, tree + "/frame"), (MultiLock, [tree + "/frame"]))
+                for client in (self.first, self.second)
+            ]
+            for lock in locks * (2 if read_count else 10):
+                for reader in locks[:2] * read_count:
+                    get_sequence(reader)
+                tree_sequence = get_sequence(FileLock(tree, client=self.first, tree=True))
+                self.assertGreater(get_sequence(lock), tree_sequence)
+
+    def test_names_are_shared_between_machines(self):
+        """The two spellings are mount points of one directory, which their sources disagree on."""
+        other_root = self.root + "/other"
+        for tree_mount, file_mount, subdirectory in (
+            (b"fuse.share server:/show", b"fuse.share server:/show", ""),
+            (b"nfs server:/export/show", b"nfs4 server:/show", ""),
+            (b"ceph 10.0.0.1:6789:/", b"ceph user@id.name=/sh010", "/sh010"),
+        ):
+            with self.subTest(tree_mount):
+                with pretend_mount(self.tree, tree_mount, 1):
+                    tree = self.hold(self.tree, tree=True)
+                os.rename(self.tree + subdirectory, other_root)
+                with pretend_mount(other_root, file_mount, 2):
+                    self.assertFalse(self.is_free(other_root + "/frame"))
+                    self.assertFalse(self.is_available([other_root + "/frame"], MultiLock))
+                os.rename(other_root, self.tree + subdirectory)
+                tree.release()
+
+    def test_tree_covers_the_same_path_on_another_disk(self):
+        with pretend_mount(self.tree, b"ext4 /dev/other", 1):
+            self.hold(self.tree, tree=True)
+        self.assertFalse(self.is_free(self.frame))
+        self.assertEqual(self.run_locked(2, "-n", self.frame, "true"), 9)
 
     def test_intentions_last_until_the_last_user(self):
         first, second = self.hold(self.frame), self.hold(self.frame + "2")
