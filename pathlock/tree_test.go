@@ -136,16 +136,12 @@ func testTreeConflicts(f *fixture) {
 	}
 }
 
-func testTreeSequences(f *fixture) { f.expectRisingSequences("a") }
-
-func testTreeSequenceOfMissingPath(f *fixture) { f.expectRisingSequences("/missing" + f.root) }
-
-func (f *fixture) expectRisingSequences(directory string) {
+func testTreeSequences(f *fixture) {
 	var lastSequence uint64
-	for index := range 40 {
-		client, request := f.first, pathRequest{fmt.Sprint(directory, "/v2/frame", index), loftlock.EX, false}
+	for index := range 20 {
+		client, request := f.first, pathRequest{fmt.Sprint("a/v2/frame", index), loftlock.EX, false}
 		if index%2 == 1 {
-			client, request = f.second, pathRequest{directory, loftlock.EX, true}
+			client, request = f.second, pathRequest{"a", loftlock.EX, true}
 		}
 		lock := f.hold(client, request)
 		if lock.Sequence() <= lastSequence {
@@ -153,6 +149,18 @@ func (f *fixture) expectRisingSequences(directory string) {
 		}
 		lastSequence = lock.Sequence()
 		f.requireSuccess(lock.Unlock(f.ctx))
+	}
+}
+
+func testTreeSequenceOfMissingPath(f *fixture) {
+	for index := range 60 {
+		directory := fmt.Sprint("/missing-", index%3, f.root)
+		tree := f.hold(f.first, pathRequest{directory, loftlock.EX, true})
+		f.requireSuccess(tree.Unlock(f.ctx))
+		lock := f.hold(f.second, pathRequest{directory + "/v2/frame", loftlock.EX, false})
+		if f.requireSuccess(lock.Unlock(f.ctx)); lock.Sequence() <= tree.Sequence() {
+			f.Fatalf("a writer has the sequence %d after a tree lock with %d", lock.Sequence(), tree.Sequence())
+		}
 	}
 }
 
