@@ -83,6 +83,7 @@ func TestClientThatCannotReplayLosesOnlyItsLease(t *testing.T) {
 			c.require(err)
 			neighbor := c.lock(3, other, loftlock.EX)
 			holder := c.startHolder(3, newResource("/stopped"))
+			defer holder.logStateOnFailure()
 			holder.waitForGrant()
 			holder.pause()
 
@@ -90,12 +91,43 @@ func TestClientThatCannotReplayLosesOnlyItsLease(t *testing.T) {
 			c.removeSavedLocks(3)
 			c.require(c.RestartNode(c.newContext(), 3))
 			c.lock(1, newResource("/stopped"), loftlock.EX)
-			if holder.sendSignal(syscall.SIGCONT); holder.isLockValid() || !holder.isRunning() {
-				t.Fatal("the stopped holder has a valid lock, or was killed")
+			if holder.sendSignal(syscall.SIGCONT); holder.isLockValid() {
+				t.Fatal("the stopped holder has a valid lock")
+			}
+			if !holder.isRunning() {
+				t.Fatal("the stopped holder has exited")
 			}
 			c.lock(1, target, loftlock.EX)
 			c.requireRetained(neighbor, other, 1)
 		})
+	}
+}
+
+// The client is the test's process, which is an ancestor of the daemon. Each of its children has the connection between fork and exec.
+func TestEvictionThatCannotSucceedKillsNoProcess(t *testing.T) {
+	clustertest.RequireSocketDiagnostics(t)
+	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout})
+	target := newResource("/held")
+	connection, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: c.GetSocketPath(3)})
+	c.require(err)
+	client, err := loftlock.NewClient(c.newContext(), struct{ net.Conn }{connection})
+	c.require(err)
+	defer client.Close()
+	_, err = client.Lock(c.newContext(), target, loftlock.EX)
+	c.require(err)
+	descriptor, err := connection.File()
+	c.require(err)
+	defer descriptor.Close()
+	child := exec.CommandContext(c.newContext(), "sleep", "1000")
+	child.ExtraFiles = []*os.File{descriptor}
+	c.require(child.Start())
+	t.Cleanup(func() { _ = child.Wait() }) // The end of the context has killed it.
+
+	c.require(c.KillNode(3))
+	c.removeSavedLocks(3)
+	c.require(c.StartNode(3))
+	if c.lock(1, target, loftlock.EX); !isProcessRunning(child.Process.Pid) {
+		t.Fatal("the eviction has killed a process, although it could not kill the client")
 	}
 }
 

@@ -77,6 +77,7 @@ func (d *Daemon) waitForLeaseExpiry(renewalTime time.Duration) error {
 }
 
 // killClients kills the processes of sessions, those that share their connections, and the descendants of both.
+// It kills none if one of them is protected.
 func (d *Daemon) killClients(sessions []registry.Session, listSocketUsers func(...registry.Session) []registry.Process) error {
 	ctx, cancel := context.WithTimeout(d.ctx, searchTimeoutFactor*d.config.FailureTimeout)
 	defer cancel()
@@ -85,13 +86,13 @@ func (d *Daemon) killClients(sessions []registry.Session, listSocketUsers func(.
 	for _, session := range sessions {
 		processes = append(processes, session.Process)
 	}
+	if index := slices.IndexFunc(processes, func(process registry.Process) bool { return isProtected[int(process.PID)] }); index >= 0 {
+		return fmt.Errorf("process %d is an ancestor of the daemon", processes[index].PID)
+	}
 	victims := registry.NewProcessSet(isProtected)
 	victims.WaitTimeout = d.config.FailureTimeout
 	var err error
 	for _, process := range processes {
-		if isProtected[int(process.PID)] {
-			err = errors.Join(err, fmt.Errorf("process %d is an ancestor of the daemon", process.PID))
-		}
 		err = errors.Join(err, victims.AddProcess(process))
 	}
 	if err := errors.Join(err, victims.AddDescendants(ctx), victims.KillAll(ctx)); err != nil {
