@@ -137,6 +137,9 @@ func (e *Engine) listBackgroundTasks(turns *turnOrder) {
 	if turns.takeTurn(m.Backups.IsScanningBackups()) {
 		m.Backups.ContinueBackupScan()
 	}
+	if turns.takeTurn(m.CanExpandCompact()) {
+		m.ExpandCompact()
+	}
 	if turns.takeTurn(m.CanFinishCompact()) {
 		m.FinishCompact()
 	}

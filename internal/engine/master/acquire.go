@@ -105,7 +105,7 @@ func (m *Master) prepareGroup(
 			if !slices.ContainsFunc(partial.awaited, m.MayBeRunning) && m.isWaiting(cell, owner, answer.LockID) {
 				return waitCondition{} // the lock table answers that it still waits
 			}
-			return waitCondition{isPresent: true, isSilent: true, list: list}
+			return waitCondition{isPresent: true, isSilent: true, list: m.prepareParking(cell, partial, list)}
 		}
 		m.Counters.PartialGrantCount++
 	}

@@ -72,16 +72,18 @@ type Master struct {
 	Claims     Claims
 
 	// transitions holds the migration or rebuild of each copy that has one.
-	transitions  map[arena.Cell]*transition
-	accepted     []*transition // the migrations that wait for canFreeze
-	partialCount int
-	compact      compactState
-	largeGroups  *standby.Groups
-	reservations *standby.Reservations
+	transitions      map[arena.Cell]*transition
+	accepted         []*transition // the migrations that wait for canFreeze
+	partialCount     int
+	compact          compactState
+	expansions       expansionQueue
+	lastTransitionID uint32
+	largeGroups      *standby.Groups
+	reservations     *standby.Reservations
 
 	// These hold the work that waits for credit or for a later step.
 	queues    network.WaitQueue[arena.Cell]
-	transfers network.WaitQueue[*transition]
+	transfers network.WaitQueue[transitionKey]
 	discards  network.WaitQueue[*discard]
 
 	entryWriter peer.EntryWriter
@@ -97,7 +99,8 @@ func New(host *node.Node) (*Master, error) {
 		reservations: standby.NewReservations(host),
 		transitions:  make(map[arena.Cell]*transition),
 		queues:       network.NewWaitQueue[arena.Cell](host.Network),
-		transfers:    network.NewWaitQueue[*transition](host.Network),
+		transfers:    network.NewWaitQueue[transitionKey](host.Network),
+		expansions:   newExpansionQueue(host.Network),
 		discards:     network.NewWaitQueue[*discard](host.Network),
 	}
 	table, err := locktable.New(host.Cells, (*tableListener)(m))

@@ -40,6 +40,13 @@ type rebuild struct {
 	lastUser view.MemberID
 	// hasPlaceholders is set once the partial copy has kept a value block beyond the last lock that it knows.
 	hasPlaceholders bool
+	// blocker is zero, or the user for whose credit in blockedClass the transition is queued.
+	blocker      view.MemberID
+	blockedClass network.Class
+	// expandedFor is zero, or the user for whose collection the copy has ceased to be compact.
+	expandedFor view.MemberID
+	// staysExpanded is set once the copy has ceased to be compact in order to park a request.
+	staysExpanded bool
 }
 
 func (m *Master) handleAssign(directory view.MemberID, message peer.Assign) {
@@ -53,8 +60,7 @@ func (m *Master) handleAssign(directory view.MemberID, message peer.Assign) {
 		network.Send(m.Network, directory, peer.AssignResult{Reference: message.Reference, Outcome: outcome})
 		return
 	}
-	current := m.startTransition(&transition{
-		cell:          m.createCopy(message.Reference, message.Key, rebuilding),
+	current := m.startTransition(m.createCopy(message.Reference, message.Key, rebuilding), &transition{
 		peer:          directory,
 		reservedCells: int(message.CellCount),
 		owners:        make([]view.MemberID, 0, message.Users.Len()),
@@ -119,8 +125,10 @@ func (m *Master) stopImport(current *transition) {
 		return
 	}
 	groupCopy := m.GetCopy(current.cell)
-	current.cell = m.createCopy(m.GetReference(groupCopy), m.Groups.LoadKey(m.Groups.Get(groupCopy.Group)), measuring)
-	m.startTransition(current)
+	m.startTransition(m.createCopy(m.GetReference(groupCopy), m.Groups.LoadKey(m.Groups.Get(groupCopy.Group)), measuring), current)
+	if current.rebuild.blocker != 0 { // the queue has the old key
+		m.transfers.Add(current.rebuild.blocker, current.rebuild.blockedClass, current.transitionKey)
+	}
 }
 
 // abandonRebuild has the directory assign the group again.
@@ -182,11 +190,15 @@ func (m *Master) requestCollections(current *transition) {
 		}
 		return hasCredit
 	})
+	var blocker view.MemberID
 	if blockers := slices.Concat(state.unrequested, state.unexpedited); len(blockers) > 0 {
 		// A demoted user must not delay the others.
-		blocker := blockers[max(slices.IndexFunc(blockers, func(user view.MemberID) bool { return !m.canOmit(state, user) }), 0)]
-		m.transfers.Add(blocker, class, current)
+		blocker = blockers[max(slices.IndexFunc(blockers, func(user view.MemberID) bool { return !m.canOmit(state, user) }), 0)]
 	}
+	if blocker != 0 && (blocker != state.blocker || class != state.blockedClass) {
+		m.transfers.Add(blocker, class, current.transitionKey)
+	}
+	state.blocker, state.blockedClass = blocker, class
 }
 
 // handleKeyRequest needs no credit, since the directory's window of assignments counts their keys.
@@ -203,6 +215,9 @@ func (m *Master) handleCollectEnd(sender view.MemberID, message peer.CollectEnd)
 		return
 	}
 	state := current.rebuild
+	if state.expandedFor == sender {
+		m.expansions.endCollection(state)
+	}
 	state.awaited = slices.DeleteFunc(state.awaited, func(id view.MemberID) bool { return id == sender })
 	if state.isPartial && len(state.awaited) == 0 {
 		state.lastUser = sender
@@ -221,7 +236,10 @@ func (m *Master) continueRebuild(current *transition) {
 	m.requestCollections(current)
 	switch copyState := m.GetCopy(current.cell).State; {
 	case len(state.awaited) == 0:
-	case slices.ContainsFunc(state.awaited, isRequired) || copyState == Active:
+	case copyState == Active:
+		m.compactCopy(current)
+		return
+	case slices.ContainsFunc(state.awaited, isRequired):
 		return
 	case copyState == rebuilding:
 		m.startPartialService(current)
@@ -233,7 +251,7 @@ func (m *Master) continueRebuild(current *transition) {
 		m.Table.MoveWaiterToEnd(current.cell, state.waiters.GetLowestKey(), state.waiters.Pop())
 		m.Cells.AddWork(sortWork)
 		if !m.Cells.HasWorkBudget() {
-			m.transfers.Schedule(current)
+			m.transfers.Schedule(current.transitionKey)
 			return
 		}
 	}

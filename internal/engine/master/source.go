@@ -86,8 +86,8 @@ func (m *Master) StartMigration(cell arena.Cell, migration Migration) bool {
 			!m.Memory.CanAllocate(abortCells, m.Memory.Records+m.CapBytes/CapPerAbortReserve) {
 		return false
 	}
-	started := m.startTransition(&transition{
-		cell: cell, peer: migration.Target, token: m.AllocateToken(), reservedCells: abortCells,
+	started := m.startTransition(cell, &transition{
+		peer: migration.Target, token: m.AllocateToken(), reservedCells: abortCells,
 		outgoing: &outgoing{Migration: migration, offeredCells: cellCount, progressAt: m.Now},
 	})
 	started.outgoing.directory = m.GetDirectory(group.Hash)
@@ -177,7 +177,7 @@ func (m *Master) continueExport(current *transition) {
 	}
 	for hasBudget := true; !migration.isExported; hasBudget = m.Cells.HasWorkBudget() {
 		if !hasBudget || !m.Network.HasCredit(receiver, network.Bulk) {
-			m.transfers.Add(receiver, network.Bulk, current)
+			m.transfers.Add(receiver, network.Bulk, current.transitionKey)
 			return
 		}
 		network.Send(m.Network, receiver, peer.Entries{Reference: reference, Payload: m.exportEntries(current)})
@@ -255,7 +255,7 @@ func (m *Master) abortMigration(current *transition) {
 	case current.outgoing.isExported:
 		m.sendCommit(current)
 	default:
-		m.transfers.Schedule(current)
+		m.transfers.Schedule(current.transitionKey)
 	}
 }
 

@@ -23,8 +23,7 @@ func (m *Master) handleOffer(sender view.MemberID, message peer.Offer) {
 		!m.Memory.CanAllocate(cellCount+announcementCells+store.CountHeapCells(transitionCost), m.Memory.Records):
 		network.Send(m.Network, sender, peer.Reject{MigrationID: message.MigrationID})
 	default:
-		m.startTransition(&transition{
-			cell:          m.createCopy(message.Reference, message.Key, incoming),
+		m.startTransition(m.createCopy(message.Reference, message.Key, incoming), &transition{
 			peer:          sender,
 			token:         message.Token,
 			reservedCells: int(message.CellCount) + announcementCells,

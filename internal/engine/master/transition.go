@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"unsafe"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
@@ -16,12 +17,27 @@ import (
 
 // This file holds what a migration and a rebuild have in common: receiving a copy, and putting it into service.
 
-// transitionCost is the memory that a transition is charged, apart from its lists.
-const transitionCost = 768
+const (
+	// mapEntryBytes bounds an entry of Master.transitions in a map that has just grown.
+	mapEntryBytes = 40
+	// transitionBytes is the memory of the larger kind of transition, apart from its lists.
+	transitionBytes = int(mapEntryBytes + unsafe.Sizeof(transition{}) + max(unsafe.Sizeof(rebuild{})+unsafe.Sizeof(peer.Intents{}), unsafe.Sizeof(outgoing{})))
+	// transitionCost adds the allocator's rounding and the garbage collector's slack.
+	transitionCost = transitionBytes + transitionBytes/3
+	// rebuildUserCost is charged for each user of a rebuild, who can be in four lists.
+	rebuildUserCost = 5 * int(unsafe.Sizeof(view.MemberID(0)))
+)
+
+// transitionKey names a transition in a queue. A pointer would keep its memory after its end.
+type transitionKey struct {
+	cell arena.Cell
+	id   uint32
+}
 
 // transition is the state of a copy's migration or rebuild.
 type transition struct {
-	cell arena.Cell
+	transitionKey
+	chargedBytes int
 	// peer is the other end of a migration, or the directory of a rebuild.
 	peer  view.MemberID
 	token uint32
@@ -80,11 +96,14 @@ func (m *Master) findTransition(reference peer.Reference, states ...State) *tran
 	return nil
 }
 
-func (m *Master) startTransition(started *transition) *transition {
+func (m *Master) startTransition(cell arena.Cell, started *transition) *transition {
+	m.lastTransitionID++
+	started.transitionKey = transitionKey{cell, m.lastTransitionID}
+	started.chargedBytes = transitionCost + rebuildUserCost*cap(started.owners)
 	started.queues = container.NewQueue[arena.Cell](m.Memory.HeapBytes)
 	m.transitions[started.cell] = started
 	m.Memory.IncomingCells += started.reservedCells
-	*m.Memory.HeapBytes += transitionCost
+	*m.Memory.HeapBytes += started.chargedBytes
 	return started
 }
 
@@ -96,10 +115,11 @@ func (m *Master) endTransition(cell arena.Cell, result MigrationResult) {
 	}
 	delete(m.transitions, cell)
 	m.Memory.IncomingCells -= ended.reservedCells
-	*m.Memory.HeapBytes -= transitionCost
+	*m.Memory.HeapBytes -= ended.chargedBytes
 	ended.queues.Clear()
 	if ended.rebuild != nil {
 		ended.rebuild.waiters.Clear()
+		m.expansions.endCollection(ended.rebuild)
 		m.endPartialService(ended)
 	}
 	if ended.outgoing != nil {
@@ -115,9 +135,9 @@ func (m *Master) CanResumeTransfers() bool { return m.transfers.CanResume() }
 
 // ResumeTransfers continues migrations and rebuilds while the work budget lasts.
 func (m *Master) ResumeTransfers() {
-	m.transfers.Resume(func(resumed *transition) {
-		switch {
-		case m.transitions[resumed.cell] != resumed:
+	m.transfers.Resume(func(key transitionKey) {
+		switch resumed := m.transitions[key.cell]; {
+		case resumed == nil || resumed.id != key.id:
 		case resumed.outgoing != nil:
 			m.continueExport(resumed)
 		default:

@@ -54,7 +54,7 @@ func (m *Master) applyMembers(previousEpoch uint32, hasRemoved bool) {
 func (m *Master) removeDeadUsers(current *transition) {
 	state, isDead := current.rebuild, func(id view.MemberID) bool { return !m.IsAlive(id) }
 	state.awaited = slices.DeleteFunc(state.awaited, isDead)
-	state.hasDeadUsers = slices.ContainsFunc(current.owners, isDead)
+	state.hasDeadUsers = state.hasDeadUsers || slices.ContainsFunc(current.owners, isDead)
 	m.Parked.wakeParked(&state.parked)
-	m.transfers.Schedule(current)
+	m.transfers.Schedule(current.transitionKey)
 }

@@ -24,7 +24,7 @@ var mutations = []mutation{
 	{"members get distinct numbers", "requester/combine.go", "sequence++", "sequence += 0"},
 	{"batch passes only new tickets", "locktable/batch.go", "waiter.getState() != ticketNew, ", ""},
 	{"copy without a predecessor takes only replays", "master/partial.go", "case slices.ContainsFunc(state.awaited, m.IsReplaced):", "case false:"},
-	{"predecessor claims everything", "master/compact.go", "bound: intent.NewFullBound()", "bound: intent.Bound{}"},
+	{"predecessor claims everything", "master/compact.go", "bound: key.bound", "bound: intent.Bound{}"},
 	{"predecessor voids the claim of a takeover", "master/partial.go", "state.bound = intent.NewFullBound()", ""},
 	{"replay waits for a running absent node", "master/replay.go", "partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning)", "false"},
 	{"adoption invalidates a writer's value", "master/replay.go", "if current.mayHaveLostStore() {", "if false {"},
