@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"cmp"
+
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
@@ -22,7 +24,7 @@ func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
 	shard := d.getShard(message.Hash)
 	groupCell, entry := d.findEntryByKey(message.Hash, message.Key)
 	switch {
-	case !d.canChange(message.Hash):
+	case !d.canChange(message.Hash) && (message.DeclineCount == 0 || d.Network.IsSilent(d.getBarrier(message.Hash).member)):
 		d.deferLookup(message.LookupID)
 		return
 	case shard.isComplete:
@@ -111,7 +113,7 @@ func (d *Directory) createGroupForLookup(lookup *peer.Lookup) {
 		return
 	case lookup.DeclineCount >= placement.MaxCreateAttempts:
 	case lookup.DeclineCount > 0:
-		master = d.Loads.ChooseTarget(placement.GoalFreeMemory, 0, 0, d.Now)
+		master = d.chooseNextCandidate()
 	case d.IsAlive(lookup.Requester):
 		use := placement.FirstUse{
 			Directory: d.Self, User: lookup.Requester,
@@ -122,11 +124,22 @@ func (d *Directory) createGroupForLookup(lookup *peer.Lookup) {
 		}
 		master = d.Placement.ChooseFirstMaster(use, d.Now)
 	}
-	if !d.Network.HasCredit(master, network.Notice) {
+	if !d.Network.HasCredit(master, network.Notice) && (lookup.DeclineCount == 0 || !d.Network.CanOverdraw(master, network.Notice)) {
 		d.sendRetry(lookup.LookupID, peer.RetryInTransition)
 	} else if !d.createGroup(lookup, master, network.Notice) {
 		d.sendUnmastered(lookup.LookupID, d.allocateGeneration())
 	}
+}
+
+// chooseNextCandidate returns the node to offer a declined group to, or zero. A Retry would discard the declines so far, so such a
+// lookup may overdraw the credits of that node and of the backup. It only replaces the messages of its last attempt, and no new
+// lookup starts on an overdrawn link.
+func (d *Directory) chooseNextCandidate() view.MemberID {
+	candidate := d.Loads.ChooseTarget(placement.GoalFreeMemory, 0, 0, d.Now)
+	if d.Network.CanOverdraw(candidate, network.Notice) {
+		return candidate
+	}
+	return cmp.Or(d.Loads.ChooseTarget(placement.GoalFreeMemory, 0, candidate, d.Now), candidate)
 }
 
 // createGroup enters a new group with the given master, which may be zero, and

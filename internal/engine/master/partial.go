@@ -63,6 +63,7 @@ func (m *Master) startPartialService(current *transition) {
 	}
 	state.isPartial = true
 	m.partialCount++
+	m.RecordRebuild(m.CountBytes(m.GetCopy(current.cell)))
 	m.GetCopy(current.cell).State = Active
 	m.announceRebuild(current, func(owner view.MemberID) bool {
 		_, isMissing := slices.BinarySearch(state.awaited, owner)

@@ -269,6 +269,7 @@ func (m *Master) finishRebuild(current *transition) {
 	}
 	m.announceRebuild(current, func(owner view.MemberID) bool { return !state.isPartial || owner == state.lastUser })
 	if !state.isPartial {
+		m.RecordRebuild(m.CountBytes(groupCopy))
 		network.Send(m.Network, current.peer, result)
 	}
 	m.endPartialService(current)

@@ -99,6 +99,11 @@ func (n *Network) HasCredit(id view.MemberID, class Class) bool {
 	return receiver == nil || receiver.used[class] < receiver.limits[class] || receiver.isReplaced
 }
 
+// CanOverdraw is HasCredit with twice the credit. It is for a message that continues work which a credit has admitted.
+func (n *Network) CanOverdraw(id view.MemberID, class Class) bool {
+	return n.HasCredit(id, class) || n.findMember(id).used[class]/2 < n.findMember(id).limits[class]
+}
+
 // GetCreditLimit returns the credit of class on the link to a member, in bytes.
 func (n *Network) GetCreditLimit(id view.MemberID, class Class) int {
 	if receiver := n.findMember(id); receiver != nil {

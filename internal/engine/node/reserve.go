@@ -40,6 +40,7 @@ type reserveState struct {
 	// announced is the node's own last announcement.
 	announced excess
 	start     startState
+	pending   pendingRebuild
 }
 
 // startState covers the time in which the groups of the node's earlier daemon may not be rebuilt yet, and so are in
@@ -92,6 +93,7 @@ func (n *Node) resetReserve() {
 	}
 	state.admissionByCap = make(map[int64]int64)
 	state.announced.reportedAt = n.Now - announcementInterval
+	n.followAbsentServers()
 }
 
 // CheckExcess follows each step, and announces an excess that has grown or ended.
@@ -134,6 +136,7 @@ func (n *Node) UpdateReserve(isRecovering bool) {
 	if isRecovering {
 		start.recoveringAt = n.Now
 	}
+	state.pending.expire(n.Now, isRecovering)
 	start.hasEnded = start.hasEnded || n.Now-max(start.recoveringAt, start.replayedAt) > rebuildDelay || n.Now-start.replayedAt > maxRebuildTime
 	n.updateClusterExcess()
 }
@@ -149,5 +152,5 @@ func (n *Node) updateClusterExcess() {
 	if start := &state.start; !start.hasEnded {
 		totalBytes = max(totalBytes, start.expectedBytes-start.fixedBytes-store.ToBytes(n.Memory.MasteredCells))
 	}
-	n.Memory.ClusterExcessBytes = totalBytes
+	n.Memory.ClusterExcessBytes = totalBytes + state.pending.bytes
 }

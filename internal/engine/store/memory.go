@@ -32,7 +32,8 @@ type Memory struct {
 	PeakBytes                     int64
 	// ShardlessCells is zero, or the value of RequesterCells down to which the node declines directory shards.
 	ShardlessCells int
-	// ClusterExcessBytes is the sum of the amounts by which other nodes exceed their admission watermarks.
+	// ClusterExcessBytes is the sum of the amounts by which other nodes exceed their admission watermarks, and of the
+	// memory that the node keeps for groups that are yet to be rebuilt.
 	ClusterExcessBytes int64
 	// RecentRefusals decays in each housekeeping.
 	RecentRefusals float64
