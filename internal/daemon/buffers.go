@@ -89,7 +89,7 @@ func (c *client) updateCharges() {
 	charges := clientCharges{
 		deferredBytes: c.deferred.countBytes(),
 		lockBytes: c.pending.countBytes() - int64(c.deferred.count*pendingRequestBytes) +
-			int64(len(c.notifications)*notificationBytes) + c.labels.countBytes(),
+			int64(len(c.notifications)*notificationBytes) + c.labels.countBytes() + c.mount.countBytes(),
 	}
 	total := &c.daemon.buffers
 	total.deferredBytes += charges.deferredBytes - c.charges.deferredBytes
@@ -104,7 +104,10 @@ func (d *Daemon) chargeBuffers() {
 		d.checkHeap()
 	}
 	totalBytes := d.loop.GetBufferBytes() + buffers.deferredBytes + buffers.adminBytes + buffers.lockBytes +
-		int64(len(d.clients))*clientBytes + d.mesh.GetMemoryBytes() + d.rings.countBytes()
+		int64(len(d.clients))*clientBytes + d.mesh.GetChargedBytes() + d.rings.countBytes()
+	for m := range d.mounts {
+		totalBytes += int64(len(m.holders)) * mountHolderBytes
+	}
 	// A few handshakes and scrapes can run under any cap. What they take above their share is part of an idle daemon.
 	totalBytes += min(d.transport.GetHandshakeBytes(), buffers.limits.handshakeBytes)
 	totalBytes += min(d.metricsConnections.countBytes(), buffers.limits.metricsBytes)

@@ -164,10 +164,11 @@ func checkFreeSpace(directory string) error {
 func CheckReplayMemory(self view.Member, peers []view.Member, workerCount int, requesterBytes int64) error {
 	capBytes, linkCount := self.CapBytes, len(peers)+1+workerCount
 	marks := placement.ComputeServerWatermarks(capBytes, append(slices.Clip(peers), self), workerCount, 0)
+	minBytes := placement.ComputeMinCap(linkCount)
 	if self.IsWorker() && len(peers) > 0 {
-		linkCount, marks = len(peers), placement.ComputeWorkerWatermarks(capBytes, peers)
+		linkCount, marks, minBytes = len(peers), placement.ComputeWorkerWatermarks(capBytes, peers), placement.ComputeMinWorkerCap(len(peers))
 	}
-	if minBytes := placement.ComputeMinCap(linkCount); capBytes < minBytes {
+	if capBytes < minBytes {
 		return fmt.Errorf("memory_cap is %v: expected at least %v for %d members", bytesize.Size(capBytes), bytesize.Size(minBytes), linkCount)
 	}
 	if limitBytes := marks.Requester; requesterBytes > limitBytes {

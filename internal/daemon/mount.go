@@ -83,6 +83,17 @@ type mountSession struct {
 	lacksHolders bool
 }
 
+// The memory of an entry of mount.holders, and of one in a map of a mountSession, with the slack of a map that has just grown.
+const mountHolderBytes, mountHandleBytes = 128, 48
+
+// countBytes returns the memory of the session's maps. s may be nil.
+func (s *mountSession) countBytes() int64 {
+	if s == nil {
+		return 0
+	}
+	return int64(len(s.pendingIDs)+len(s.handles)+len(s.blockingHandles)) * mountHandleBytes
+}
+
 func (d *Daemon) listenForMounts() error {
 	d.mounts = map[*mount]struct{}{}
 	d.inheritedDevices.load(d.config.Socket.Path)

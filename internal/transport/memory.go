@@ -1,5 +1,7 @@
 package transport
 
+import "github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+
 // The memory that connections are charged to the cap. BenchmarkPeers measures the resident part.
 const (
 	// socketBytes is the kernel's state of an idle socket. It is not resident, but a cgroup counts it.
@@ -14,6 +16,8 @@ const (
 	// waitingSocketBytes is the heap of an accepted socket that waits for its handshake.
 	waitingSocketBytes = 512
 )
+
+const _ = uint(placement.ConnectionBytesPerMember - linkBytes - connBytes)
 
 const (
 	// A slot of an inbound queue is one running handshake and waitingCountPerSlot waiting sockets.
@@ -48,4 +52,9 @@ func (m *Mesh) GetMemoryBytes() int64 {
 		return 0
 	}
 	return int64(m.linkCount)*linkBytes + m.options.Transport.usedBytes.Load()
+}
+
+// GetChargedBytes returns the part of the cap that the connections take, which on a server includes those that may yet open.
+func (m *Mesh) GetChargedBytes() int64 {
+	return max(m.GetMemoryBytes()-placement.UnchargedConnectionBytes, m.reservedBytes)
 }

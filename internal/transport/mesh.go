@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 )
 
@@ -63,6 +64,8 @@ type Mesh struct {
 	linkCount int
 	// isEager is set on a server that connects to all other servers, and isLarge above maxEagerMemberCount members.
 	isEager, isLarge bool
+	// reservedBytes is the least that GetChargedBytes returns.
+	reservedBytes int64
 	idleTimeout      time.Duration
 
 	dials sync.WaitGroup
@@ -125,6 +128,9 @@ func (m *Mesh) applyView(next *view.View, self view.MemberID) {
 	m.publishView(next, self)
 	memberCount := len(next.Members) + next.Workers.Len()
 	m.isLarge = memberCount > maxEagerMemberCount
+	if next.Workers.Find(self) == nil {
+		m.reservedBytes = placement.ComputeConnectionReserve(memberCount)
+	}
 	m.pacer.setMemberCount(memberCount)
 	if previous != nil && previous.Epoch == next.Epoch {
 		for before := range next.Workers.ListChanges(previous.Workers) {

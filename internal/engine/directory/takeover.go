@@ -15,7 +15,7 @@ import (
 // master that has served the group, and ends when the next one does.
 
 // The memory that a claim is charged, with and without a record of its own.
-const claimCost, readOnlyClaimCost = 192, 24
+const claimCost, readOnlyClaimCost = 192, 40
 
 func getClaimCost(claim *peer.Intents) int {
 	if claim == intent.ReadOnly {

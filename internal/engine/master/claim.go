@@ -22,7 +22,7 @@ import (
 // A takeover loses value blocks. The first request for one therefore waits until the directory has ruled takeovers out.
 
 // The memory that a claim is charged, with and without a record of its own.
-const claimCost, readOnlyClaimCost = 448, 24
+const claimCost, readOnlyClaimCost = 448, 40
 
 type claim struct {
 	intent.Record

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,10 +12,12 @@ import (
 // only when a request waits for them, or after the fence. Until then the rise is kept from new locks, apart from what the node has rebuilt.
 
 type pendingRebuild struct {
-	bytes int64
-	// absentCapBytes sums the caps of the racks' demoted and lost servers in the last view, which gave admissionBytes.
-	absentCapBytes, admissionBytes int64
-	hasDemotedServer               bool
+	// limitFraction is zero, or the part of the cap that new locks may fill.
+	limitFraction float64
+	// absentCapBytes sums the caps of the racks' demoted and lost servers in the last view, which admitted admissionFraction of the cap.
+	absentCapBytes    int64
+	admissionFraction float64
+	hasDemotedServer  bool
 	// expectedAt is the last time at which further rebuilds were known to follow.
 	expectedAt time.Duration
 }
@@ -31,30 +34,38 @@ func (n *Node) followAbsentServers() {
 			absentCapBytes += server.CapBytes
 		}
 	}
-	if absentCapBytes != state.absentCapBytes && state.admissionBytes != 0 && !n.IsWorker {
-		state.bytes = max(state.bytes+n.Memory.Admission-state.admissionBytes, 0)
+	if absentCapBytes > state.absentCapBytes && !n.IsWorker {
+		state.limitFraction = cmp.Or(state.limitFraction, state.admissionFraction)
 	}
 	if absentCapBytes > state.absentCapBytes || state.hasDemotedServer {
 		state.expectedAt = n.Now
 	}
-	state.absentCapBytes, state.admissionBytes = absentCapBytes, n.Memory.Admission
+	state.absentCapBytes, state.admissionFraction = absentCapBytes, float64(n.Memory.Admission)/float64(n.CapBytes)
 	state.hasDemotedServer = slices.ContainsFunc(n.View.Members, isDemotedInRack)
 	n.updateClusterExcess()
 }
 
 // RecordRebuild follows the rebuild of a group of the given size.
 func (n *Node) RecordRebuild(bytes int64) {
-	if state := &n.reserve.pending; state.bytes > 0 {
-		state.bytes = max(state.bytes-bytes, 0)
+	if n.countPendingRebuildBytes() > 0 {
+		n.reserve.pending.limitFraction += float64(bytes) / float64(n.CapBytes)
 		n.updateClusterExcess()
 	}
 }
 
-// expire frees the rest once no rebuild has been due for rebuildDelay, as in a rack that was not full.
+// countPendingRebuildBytes returns the memory below the admission watermark that new locks must leave free.
+func (n *Node) countPendingRebuildBytes() int64 {
+	if fraction := n.reserve.pending.limitFraction; fraction != 0 {
+		return max(n.Memory.Admission-int64(fraction*float64(n.CapBytes)), 0)
+	}
+	return 0
+}
+
+// expire frees the rest once no rebuild has been due for rebuildDelay, as after the loss of a rack that was not full.
 func (p *pendingRebuild) expire(now time.Duration, isRecovering bool) {
 	if isRecovering || p.hasDemotedServer {
 		p.expectedAt = now
 	} else if now-p.expectedAt > rebuildDelay {
-		p.bytes = 0
+		p.limitFraction = 0
 	}
 }

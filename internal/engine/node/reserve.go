@@ -152,5 +152,5 @@ func (n *Node) updateClusterExcess() {
 	if start := &state.start; !start.hasEnded {
 		totalBytes = max(totalBytes, start.expectedBytes-start.fixedBytes-store.ToBytes(n.Memory.MasteredCells))
 	}
-	n.Memory.ClusterExcessBytes = totalBytes + state.pending.bytes
+	n.Memory.ClusterExcessBytes = totalBytes + n.countPendingRebuildBytes()
 }

@@ -35,6 +35,23 @@ func computeRecordBytes(capBytes int64, linkCount int) int64 {
 
 func computeLinkReserve(linkCount int) int64 { return minShareBytes * int64(linkCount+spareLinkCount) }
 
-// ComputeMinCap returns the least cap that holds the shares of linkCount links, and as much in records.
-// A server has links to all members, and a worker only to the servers.
-func ComputeMinCap(linkCount int) int64 { return 2 * computeLinkReserve(linkCount) }
+// ComputeMinWorkerCap returns the least cap that holds the shares of the links to serverCount servers, and as much in records.
+func ComputeMinWorkerCap(serverCount int) int64 { return 2 * computeLinkReserve(serverCount) }
+
+// ComputeMinCap returns the least cap of a server, which has links to memberCount members. Its connections fit below its admission watermark.
+func ComputeMinCap(memberCount int) int64 {
+	return ComputeMinWorkerCap(memberCount) + 2*ComputeConnectionReserve(memberCount)
+}
+
+const (
+	// ConnectionBytesPerMember is the memory of a lock connection and of the one that a member has to the coordinator.
+	ConnectionBytesPerMember = 56 << 10
+	// UnchargedConnectionBytes are part of an idle daemon.
+	UnchargedConnectionBytes = maxUnpooledMemberCount * ConnectionBytesPerMember
+)
+
+// ComputeConnectionReserve returns the memory that a server is charged for the connections of memberCount members, open or not.
+// Nothing can refuse them, and any server can become the coordinator.
+func ComputeConnectionReserve(memberCount int) int64 {
+	return max(int64(memberCount)*ConnectionBytesPerMember-UnchargedConnectionBytes, 0)
+}

@@ -103,6 +103,7 @@ var mutations = []mutation{
 	{"partial copy grants no write", "intent/intent.go", "if resource.PR.Covers(mode) {", "if true {"},
 	{"partial copy suspends its queues", "master/listener.go", "return (*Master)(l).IsPartial(group)", "return false"},
 	{"takeover restarts after a death", "master/viewchange.go", "slices.ContainsFunc(current.owners, isDead)", "false"},
+	{"compact copy awaits no answer", "master/compact.go", " || slices.ContainsFunc(state.awaited, mayAnswer)", " || mayAnswer(0)"},
 	{"doubtful copy is not reported", "master/superseded.go", "!d.Network.HasReceivedUpTo(current.directory, current.movedEpoch):", "false:"},
 	{"orphans wait for all reports", "directory/orphan.go", " && d.getShard(d.Groups.Get(groupCell).Hash).isComplete {", " {"},
 }

@@ -46,6 +46,36 @@ func RunWithRacks(seed uint64, trace io.Writer) (Result, error) {
 // RunWithRackTakeovers keeps superseded and partial copies in service while they lack several users. In each cycle a
 // master is silenced together with its rack, with workers, or both.
 func RunWithRackTakeovers(seed uint64, trace io.Writer) (Result, error) {
+	return runWithRackTakeovers(seed, trace, false)
+}
+
+// RunWithoutCredit is RunWithRackTakeovers with more groups and readers, and with links to the demoted nodes that mostly lack
+// the credit for a collection. The partial copies are then compact.
+func RunWithoutCredit(seed uint64, trace io.Writer) (Result, error) {
+	return runWithRackTakeovers(seed, trace, true)
+}
+
+func (s *simulation) takeStepsWithoutCredit(stepCount int) {
+	const stepsPerExhaustion = 2
+	for ; stepCount > 0; stepCount -= stepsPerExhaustion {
+		s.exhaustCreditOfDemoted()
+		s.takeReadSteps(stepsPerExhaustion)
+	}
+}
+
+func (s *simulation) exhaustCreditOfDemoted() {
+	for _, server := range s.listServersInService() {
+		for _, target := range s.nodes {
+			if isDemoted(target) && s.isRunning(server) {
+				s.enter(server)
+				server.engine.ExhaustBulkCredit(target.member.ID)
+				s.runEngine(server)
+			}
+		}
+	}
+}
+
+func runWithRackTakeovers(seed uint64, trace io.Writer, lacksCredit bool) (Result, error) {
 	const cycleCount, phaseStepCount = 6, 300
 	return simulate(seed, trace, func(s *simulation) {
 		s.drawTakeoverScenario()
@@ -55,20 +85,25 @@ func RunWithRackTakeovers(seed uint64, trace io.Writer) (Result, error) {
 			s.workers = workerScenario{count: 1 + s.random.IntN(3), faultPeriod: drawElement(s.random, 100, 400)}
 			s.scenario.rackCount = drawElement(s.random, 0, s.scenario.rackCount)
 		}
+		takeSteps := s.takeReadSteps
+		if lacksCredit {
+			takeSteps, s.scenario.readPercent = s.takeStepsWithoutCredit, drawElement(s.random, 92, 98, 100)
+			s.scenario.groupCount *= drawElement(s.random, 1, 3, 6)
+		}
 		s.join(s.scenario.nodeCount)
 		for range cycleCount {
-			s.takeReadSteps(s.random.IntN(phaseStepCount))
+			takeSteps(s.random.IntN(phaseStepCount))
 			if s.random.IntN(2) == 0 {
 				s.settle()
 			}
 			s.silenceRack()
 			for range s.random.IntN(4) {
-				if s.takeReadSteps(s.random.IntN(phaseStepCount)); s.random.IntN(2) == 0 {
+				if takeSteps(s.random.IntN(phaseStepCount)); s.random.IntN(2) == 0 {
 					s.injectFaultBesideRack()
 				}
 			}
 			s.promoteAll()
-			s.takeReadSteps(s.random.IntN(phaseStepCount / 4))
+			takeSteps(s.random.IntN(phaseStepCount / 4))
 			s.endFaults()
 			if s.join(s.scenario.nodeCount - len(s.listServers())); s.random.IntN(4) != 0 {
 				s.releaseWriteLocks()

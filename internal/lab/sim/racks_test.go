@@ -39,3 +39,13 @@ func TestSeedsWithRackTakeovers(t *testing.T) {
 		t.Errorf("some kind of event never happened: %+v", total)
 	}
 }
+
+func TestSeedsWithoutCredit(t *testing.T) {
+	if runTracedSeed(t, RunWithoutCredit) {
+		return
+	}
+	total := sumResults(t, *seedCount/3, func(seed uint64) (Result, error) { return RunWithoutCredit(seed, nil) })
+	if !t.Failed() && *seedCount >= 300 && min(total.TakeoverCount, total.PartialGrantCount, total.FencedCount) == 0 {
+		t.Errorf("some kind of event never happened: %+v", total)
+	}
+}

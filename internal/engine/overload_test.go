@@ -1,0 +1,94 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// Each new group is declined eight times, on links whose credit the other lookups use up.
+func TestFullServersRefuseABurstOfNewGroups(t *testing.T) {
+	const serverCount, workerCount, requestCount, capBytes = 4, 6, 2000, 4 << 20
+	c := newShardedTestCluster(t, serverCount, serverCount, capBytes, placement.Options{})
+	c.joinWorkers(workerCount, capBytes)
+	for _, e := range c.engines[:serverCount] {
+		e.SetExternalBytes(e.node.Memory.Admission)
+	}
+	for index := range workerCount * requestCount {
+		c.lock(serverCount+index%workerCount, index, formatAssetName(index), resource.PR, 0)
+	}
+	refusedCount := 0
+	for deadline := c.now + 5*time.Second; refusedCount < workerCount*requestCount && c.now < deadline; c.now += time.Millisecond {
+		for _, sender := range c.engines { // Each message takes a millisecond.
+			for sender.SetTime(c.now); sender.Run() <= c.now; {
+			}
+			for _, id := range sender.TakeReadyPeers() {
+				c.transfer(sender, c.engines[id-1])
+			}
+		}
+		for _, event := range c.events {
+			if refusedCount++; event.Status != wire.StatusMemoryLimit {
+				t.Fatalf("the answer is %+v, expected a refusal", event)
+			}
+		}
+		c.events = c.events[:0]
+	}
+	if refusedCount != workerCount*requestCount {
+		t.Errorf("%d of %d requests are answered after 5 s", refusedCount, workerCount*requestCount)
+	}
+}
+
+func TestNewLocksLeaveRoomForTheGroupsOfALostRack(t *testing.T) {
+	const serverCount, rackCount, capBytes = 8, 4, 4 << 20
+	for _, isDemotedFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint("isDemotedFirst=", isDemotedFirst), func(t *testing.T) {
+			c := newShardedTestCluster(t, serverCount, 4, capBytes, placement.Options{})
+			c.view.Epoch++
+			c.view.Members = slices.Clone(c.view.Members)
+			for index := range c.view.Members {
+				c.view.Members[index].Rack = fmt.Sprint(index / (serverCount / rackCount))
+			}
+			c.applyView()
+			c.joinWorkers(1, 16*capBytes)
+			fillCluster := func(prefix string) (lockCount int) {
+				for attempt := range 100 {
+					lockCount += len(c.fill(serverCount, fmt.Sprintf("/%s/%d/a.%%06d", prefix, attempt)))
+				}
+				return lockCount
+			}
+			admittedCount := fillCluster("early")
+
+			const firstLostIndex = serverCount - serverCount/rackCount
+			c.removed = append(c.removed, c.engines[firstLostIndex:serverCount]...)
+			lateCount := 0
+			if isDemotedFirst {
+				c.view.Epoch++
+				c.view.Members = slices.Clone(c.view.Members)
+				for index := firstLostIndex; index < serverCount; index++ {
+					c.view.Members[index].DemotedEpoch = c.view.Epoch
+				}
+				c.applyView()
+				c.advanceTime(5 * time.Second)
+				lateCount += fillCluster("demoted")
+			}
+			c.view.Epoch++
+			c.view.Members, c.view.LostCapBytes = c.view.Members[:firstLostIndex], serverCount/rackCount*capBytes
+			c.applyView()
+			lateCount += fillCluster("lost")
+			c.runFor(10 * time.Second)
+			for _, e := range c.engines[:firstLostIndex] {
+				if count, excessBytes := e.GetLoadReport().RecoveringCount, e.node.Memory.ClusterExcessBytes; count != 0 || excessBytes > capBytes/20 {
+					t.Errorf("node %d has %d groups without a master, and keeps %d bytes free", e.node.Self, count, excessBytes)
+				}
+			}
+			if lateCount > admittedCount/20 {
+				t.Errorf("the full cluster has admitted %d locks after the loss, and %d before", lateCount, admittedCount)
+			}
+		})
+	}
+}
