@@ -3,11 +3,13 @@ package daemon
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"slices"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -140,4 +142,34 @@ func TestReleasedMountOpensSessions(t *testing.T) {
 	t.Parallel()
 	node := startDaemons(t, createConfigs(t, 1))[0]
 	connectMount(t, node, mountlink.Message{Device: &mountlink.Device{}}).acquireLock("name")
+}
+
+func TestAdvisoryLocksOfAMountAreCharged(t *testing.T) {
+	t.Parallel()
+	const lockCount, sessionID = 2000, mountlink.IOSession + 1
+	node := startDaemons(t, createConfigs(t, 1))[0]
+	connected := connectMount(t, node)
+	var session *client
+	checkError(t, node.runInline(func() {
+		for m := range node.mounts {
+			session = m.sessions[mountlink.IOSession]
+			session.mount.id = sessionID
+		}
+	}))
+	for index := range lockCount {
+		connected.acquireLock(fmt.Sprint("file.", index))
+	}
+	var chargedBytes int64
+	checkError(t, node.runInline(func() {
+		for handle := range session.mount.handles {
+			session.mount.holders[mountlink.LockID{Session: sessionID, Handle: handle}] = mountlink.Holder{}
+		}
+		node.chargeBuffers()
+		chargedBytes = node.buffers.chargedBytes
+		clear(session.mount.holders)
+	}))
+	entryBytes := unsafe.Sizeof(mountlink.LockID{}) + unsafe.Sizeof(mountlink.Holder{}) + 2*unsafe.Sizeof(uint64(0))
+	if minBytes := 2 * lockCount * int64(entryBytes); chargedBytes < minBytes {
+		t.Errorf("%d advisory locks are charged %d bytes, expected at least the %d of maps that have just grown", lockCount, chargedBytes, minBytes)
+	}
 }

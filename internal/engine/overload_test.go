@@ -92,3 +92,13 @@ func TestNewLocksLeaveRoomForTheGroupsOfALostRack(t *testing.T) {
 		})
 	}
 }
+
+// The withdrawal of a request that has been sent is a release, which must not need the entry that the directory lacks memory for.
+func TestFullDirectoryConfirmsReleasesWithoutAnEntry(t *testing.T) {
+	c := newTestCluster(t, 2, 4<<20, placement.Options{})
+	c.engines[0].SetExternalBytes(c.engines[0].node.Memory.Rebuild)
+	c.lock(1, 1, []byte("name"), resource.EX, 0)
+	c.send(1, wire.Request{Type: wire.RequestCancel, ID: 1})
+	c.expectEvent(wire.EventFailed)
+	c.expectNoRecords()
+}

@@ -147,3 +147,15 @@ func TestWorkerOfLargeClusterLimitsConcurrentFirstDials(t *testing.T) {
 		t.Fatal("IsConnecting hides the failure of a dial after connectingDeadline")
 	}
 }
+
+func TestChargeIncludesConnectionsThatMayOpen(t *testing.T) {
+	pair := newTestPair(t)
+	pair.addAbsentMembers("")
+	pair.startNodes(pair.lower, pair.higher)
+	previousBytes := pair.lower.mesh.GetChargedBytes()
+	pair.lower.queueOutput(10)
+	pair.runUntil(pair.isDelivered)
+	if bytes := pair.lower.mesh.GetChargedBytes(); previousBytes != linkBytes+connBytes || bytes != previousBytes {
+		t.Errorf("the charge has gone from %d to %d bytes, expected the %d of one member's connections", previousBytes, bytes, linkBytes+connBytes)
+	}
+}

@@ -107,10 +107,12 @@ func (d *Directory) isServed(entry *entryRecord) bool {
 
 func (d *Directory) createGroupForLookup(lookup *peer.Lookup) {
 	var master view.MemberID
+	hasMemory := d.Memory.CanAllocate(store.CountGroupCells(len(lookup.Key)), d.Memory.Rebuild)
 	switch {
-	case !d.Memory.CanAllocate(store.CountGroupCells(len(lookup.Key)), d.Memory.Rebuild):
+	case !hasMemory && (lookup.Acquisition.ItemCount > 0 || lookup.Token == peer.ProtectionToken):
 		d.sendRetry(lookup.LookupID, peer.RetryNoMemory)
 		return
+	case !hasMemory: // The lookup may be for releases, which only Unmastered confirms.
 	case lookup.DeclineCount >= placement.MaxCreateAttempts:
 	case lookup.DeclineCount > 0:
 		master = d.chooseNextCandidate()

@@ -40,7 +40,7 @@ func ComputeMinWorkerCap(serverCount int) int64 { return 2 * computeLinkReserve(
 
 // ComputeMinCap returns the least cap of a server, which has links to memberCount members. Its connections fit below its admission watermark.
 func ComputeMinCap(memberCount int) int64 {
-	return ComputeMinWorkerCap(memberCount) + 2*ComputeConnectionReserve(memberCount)
+	return max(ComputeMinWorkerCap(memberCount), computeLinkReserve(memberCount)+ComputeConnectionReserve(memberCount)*5/2)
 }
 
 const (

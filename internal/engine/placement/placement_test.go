@@ -119,3 +119,16 @@ func TestNearlyFullNodeAcceptsOnlyFromFullerNode(t *testing.T) {
 		t.Fatalf("after %d moves the source uses %d bytes and the target %d", movedCount, source.UsedBytes, target.UsedBytes)
 	}
 }
+
+func TestConnectionsFitBelowTheAdmissionWatermark(t *testing.T) {
+	for _, serverCount := range []int{1, 2, 3, 7, 400} {
+		for _, workerCount := range []int{0, 256, 1600, 3600} {
+			memberCount := serverCount + workerCount
+			capBytes := ComputeMinCap(memberCount)
+			marks := ComputeServerWatermarks(capBytes, buildMembers(slices.Repeat([]int64{capBytes}, serverCount)...), workerCount, 0)
+			if bytes := int64(memberCount)*ConnectionBytesPerMember - UnchargedConnectionBytes; bytes >= marks.Admission {
+				t.Errorf("with %d servers and %d workers, the connections take %d bytes of the least cap, which admits %d", serverCount, workerCount, bytes, marks.Admission)
+			}
+		}
+	}
+}

@@ -60,11 +60,3 @@ func TestListingOnDemotedNodeShowsNewHolder(t *testing.T) {
 	requireLastEvent(t, "start 3 demotion\nmove f 1\nlock 2a f PR\nwait 1s\nbatch lag 1, stall 2 1\ndemote 1\nlock 3a f PR\ndump f on=1\nwait 2s\n",
 		"master=2 pinned=false granted=[2:PR 3:PR] waiting=[] error=<nil>")
 }
-
-// journal/shard-backups.md
-func TestLastServerWithFragmentedMemoryConfirmsReleases(t *testing.T) {
-	knownissue.AllowFailure(t, "no loss: after 10m0s without faults")
-	if _, err := Run(703_058, nil); err != nil {
-		t.Error(strings.SplitN(err.Error(), "\n", 2)[0])
-	}
-}

@@ -49,3 +49,9 @@ func TestSeedsWithoutCredit(t *testing.T) {
 		t.Errorf("some kind of event never happened: %+v", total)
 	}
 }
+
+func TestLastServerWithFragmentedMemoryConfirmsReleases(t *testing.T) {
+	if _, err := Run(703_058, nil); err != nil {
+		t.Error(err)
+	}
+}
