@@ -108,7 +108,7 @@ func TestEvictionThatCannotSucceedKillsNoProcess(t *testing.T) {
 	clustertest.RequireSocketDiagnostics(t)
 	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout})
 	target := newResource("/held")
-	connection, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: c.GetSocketPath(3)})
+	connection, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: c.GetSocketPath(2)})
 	c.require(err)
 	client, err := loftlock.NewClient(c.newContext(), struct{ net.Conn }{connection})
 	c.require(err)
@@ -123,9 +123,9 @@ func TestEvictionThatCannotSucceedKillsNoProcess(t *testing.T) {
 	c.require(child.Start())
 	t.Cleanup(func() { _ = child.Wait() }) // The end of the context has killed it.
 
-	c.require(c.KillNode(3))
-	c.removeSavedLocks(3)
-	c.require(c.StartNode(3))
+	c.require(c.KillNode(2))
+	c.removeSavedLocks(2)
+	c.require(c.StartNode(2))
 	if c.lock(1, target, loftlock.EX); !isProcessRunning(child.Process.Pid) {
 		t.Fatal("the eviction has killed a process, although it could not kill the client")
 	}

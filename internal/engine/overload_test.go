@@ -25,7 +25,9 @@ func TestFullServersRefuseABurstOfNewGroups(t *testing.T) {
 	refusedCount := 0
 	for deadline := c.now + 5*time.Second; refusedCount < workerCount*requestCount && c.now < deadline; c.now += time.Millisecond {
 		for _, sender := range c.engines { // Each message takes a millisecond.
-			for sender.SetTime(c.now); sender.Run() <= c.now; {
+			sender.SetTime(c.now)
+			for isBusy := true; isBusy; {
+				isBusy = sender.Run() <= c.now
 			}
 			for _, id := range sender.TakeReadyPeers() {
 				c.transfer(sender, c.engines[id-1])

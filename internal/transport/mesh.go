@@ -66,7 +66,7 @@ type Mesh struct {
 	isEager, isLarge bool
 	// reservedBytes is the least that GetChargedBytes returns.
 	reservedBytes int64
-	idleTimeout      time.Duration
+	idleTimeout   time.Duration
 
 	dials sync.WaitGroup
 	// Dials that have failed before have their own queue, so that they delay no others.
