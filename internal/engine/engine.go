@@ -59,6 +59,9 @@ type Engine struct {
 
 	scheduler
 	firstCapBytes int64
+	// sweptMemberID is the view's LastMemberID at the last sweep, and sweptCopies the master's result.
+	sweptMemberID view.MemberID
+	sweptCopies   map[peer.Reference]bool
 	batch         [store.BatchLength]peer.Encoded
 }
 
@@ -144,6 +147,7 @@ func (e *Engine) HasSilentServers() bool {
 // ApplyView moves to a later view that contains the node. One of the same epoch takes time only for the workers that differ.
 func (e *Engine) ApplyView(next *view.View) {
 	e.startForegroundStep()
+	defer e.sweepIfDue()
 	if next.Workers.Find(e.node.Self) != nil {
 		next = next.WithWorkers(next.Workers.Select(e.node.Self))
 	}
@@ -156,6 +160,15 @@ func (e *Engine) ApplyView(next *view.View) {
 	e.recovery.ApplyView(next)
 	e.rebalancer.RecordViewChange()
 	e.node.Activity.LastActiveAt, e.nextHousekeepingAt = e.node.Now, e.node.Now
+}
+
+// sweepIfDue deletes the records of removed members that nothing else would delete before their IDs are reused.
+func (e *Engine) sweepIfDue() {
+	if lastID := e.node.View.LastMemberID; lastID-e.sweptMemberID >= view.IDSweepDistance {
+		e.sweptMemberID = lastID
+		e.directory.StartSweep()
+		e.sweptCopies = e.master.Sweep(e.sweptCopies)
+	}
 }
 
 // SetCapBytes changes the memory cap, or returns the reason for which that needs a restart.

@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
@@ -23,6 +24,9 @@ func (e *Engine) FindRequestOfLock(lockID uint32) (id SessionID, requestID uint3
 func (e *Engine) CheckAccounting() error {
 	return errors.Join(e.requester.Inspector.CheckAccounting(), e.master.CheckAccounting(), e.directory.CheckAccounting())
 }
+
+// HasDirectoryRecordOf reports whether a directory entry names a member. It visits every record.
+func (e *Engine) HasDirectoryRecordOf(id view.MemberID) bool { return e.directory.HasRecordOf(id) }
 
 // GetWatermarks returns the node's memory thresholds.
 func (e *Engine) GetWatermarks() placement.Watermarks { return e.node.Memory.Watermarks }

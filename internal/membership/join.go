@@ -229,10 +229,7 @@ func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
 		c.noteServerAdmission(d, join)
 		d.recordAdmission(join)
 	}
-	hasID := func(r *replicated.Record) bool { return r.ID == d.LastMemberID || r.Predecessor.ID == d.LastMemberID }
-	for d.LastMemberID++; d.LastMemberID == 0 || c.getState().FindRecord(hasID) != nil; {
-		d.LastMemberID++
-	}
+	d.LastMemberID = c.getState().FindFreeID(d.LastMemberID)
 	records := d.GetRecords(join.Role)
 	index, _ := replicated.SearchMember(*records, d.LastMemberID)
 	*records = slices.Insert(*records, index, replicated.Record{

@@ -20,9 +20,15 @@ const (
 	DefaultShardCount = 4096
 )
 
-// MemberID identifies one incarnation of one node. It is never zero. IDs are
-// assigned in a cycle, so one is reused only after 65,534 other joins.
+// MemberID identifies one incarnation of one node. It is never zero. IDs are assigned in a cycle.
 type MemberID uint16
+
+const (
+	// MinIDReuseDistance is the least advance of View.LastMemberID from a member's removal to the reuse of its ID.
+	MinIDReuseDistance MemberID = 1 << 15
+	// IDSweepDistance is the advance at which an engine deletes the records of removed members that it still has.
+	IDSweepDistance = MinIDReuseDistance / 8
+)
 
 // Member is one incarnation of a node that has joined and has not been fenced.
 type Member struct {
@@ -78,6 +84,8 @@ type View struct {
 	// LostCapBytes sums the caps of the fenced servers with a rack that have not been replaced. Their
 	// groups are in the memory reserve, which is smaller by that much until the locks fit beside a whole one.
 	LostCapBytes int64 `json:",omitempty"`
+	// LastMemberID is the ID of the last server or worker that has joined.
+	LastMemberID MemberID `json:",omitempty"`
 	// Workers is complete on a server. A worker needs only the result of WorkerTable.Select.
 	Workers WorkerTable `json:",omitzero"`
 }

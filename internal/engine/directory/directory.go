@@ -35,6 +35,7 @@ type Directory struct {
 	stateCounts     [entryStateCount]int
 	unmasteredCount int
 	scan            scanState
+	sweep           sweepState
 
 	// orphans holds the groups in the state entryOrphaned.
 	orphans network.WaitQueue[arena.Cell]

@@ -58,7 +58,7 @@ func (d *Directory) ContinueScan() {
 			continue
 		}
 		if d.scan.passCount--; d.scan.passCount == 0 {
-			d.scan.isRecovering, d.scan.endedAt = false, d.Now
+			d.scan.isRecovering, d.scan.endedAt, d.sweep.isRunning = false, d.Now, false
 		}
 		d.receiver.retry()
 		d.UpdateRounds()
@@ -67,6 +67,9 @@ func (d *Directory) ContinueScan() {
 
 func (d *Directory) visitEntry(groupCell arena.Cell) {
 	entry, hash := d.getEntry(groupCell), d.Groups.Get(groupCell).Hash
+	if d.sweep.isRunning {
+		d.sweepEntry(entry)
+	}
 	switch shard := d.getShard(hash); {
 	case !shard.isOpen && d.receiver.keepsEntries(d.GetShardIndex(hash)):
 		if entry.state != entryMastered {

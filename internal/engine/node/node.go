@@ -48,6 +48,8 @@ type Config struct {
 	// RelaysEagerly has a small cluster relay the requests of its rounds as a large one does. It gains nothing
 	// but races, which a simulation needs; see journal/rounds.md.
 	RelaysEagerly bool
+	// LastToken precedes the first result of AllocateToken. A simulation raises it, so that the tokens wrap around.
+	LastToken uint32
 }
 
 // MaxCapGrowth is the factor by which the cap can be raised while the node runs.
@@ -105,6 +107,7 @@ func New(config Config, shardCount int, now time.Duration) (*Node, error) {
 		Random:    rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
 		Now:       now,
 		StartedAt: now,
+		lastToken: config.LastToken,
 	}
 	n.Loads = placement.NewLoads(n.Random)
 	n.Placement = placement.NewPolicy(config.Policy, n.Loads)

@@ -249,7 +249,7 @@ func (m *model) recordQueueOrder(failing *node) {
 		}
 		for _, waiter := range group.Waiters {
 			owner := m.simulation.findNode(waiter.Owner)
-			if !group.IsActive || owner == nil {
+			if !group.IsActive || owner == nil || !m.simulation.knowsPeer(failing, owner) {
 				continue
 			}
 			session, requestID, found := owner.engine.FindRequestOfLock(waiter.LockID)

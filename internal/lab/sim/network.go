@@ -17,7 +17,8 @@ type connection struct {
 }
 
 func (s *simulation) knowsPeer(observer, other *node) bool {
-	return observer.view.FindMember(other.member.ID) != nil
+	known := observer.view.FindMember(other.member.ID)
+	return known != nil && known.Incarnation == other.member.Incarnation
 }
 
 func (s *simulation) sendOutput(sender *node, receiver view.MemberID) {

@@ -84,6 +84,7 @@ func (r *Result) add(other Result) {
 	r.DemotionCount += other.DemotionCount
 	r.RestartCount += other.RestartCount
 	r.ReplayedCount += other.ReplayedCount
+	r.ReusedIDCount += other.ReusedIDCount
 }
 
 func TestSeeds(t *testing.T) {

@@ -28,6 +28,7 @@ func (s *State) applyAllButWorkers(changes []*Change) error {
 				c.Version, c.Epoch, s.Version, s.Epoch)
 		}
 		s.Header = c.Header
+		s.updateRetiredIDs(c)
 		s.Departures = applyDepartures(slices.Clip(s.Departures), c, view.RoleServer)
 		s.WorkerDepartures = applyDepartures(s.WorkerDepartures, c, view.RoleWorker)
 		if err := s.applyMoves(c); err != nil {

@@ -66,6 +66,7 @@ func (m *Mirror) updateWorkers(before, after []Record) {
 // If the state has no server, the result has the last servers and their epoch, since a view needs an owner for each shard.
 func (m *Mirror) AdvanceView(previous *view.View) *view.View {
 	s, next := m.state, previous.WithWorkers(m.workers)
+	next.LastMemberID = s.LastMemberID
 	if s.Epoch != previous.Epoch && len(s.Members) > 0 {
 		next.Epoch, next.GroupDigits, next.Members, next.Shards = s.Epoch, s.GroupDigits, ListViewMembers(s.Members), s.Shards
 		next.Backups, next.LostCapBytes = s.Backups, s.LostCapBytes

@@ -225,6 +225,8 @@ type State struct {
 	// Departures has the removed servers, and WorkerDepartures the removed workers. The oldest are first.
 	Departures       []Departure `json:"departures,omitempty"`
 	WorkerDepartures []Departure `json:"worker_departures,omitempty"`
+	// RetiredIDs has the IDs of removed members that the present cycle skips; see view.MinIDReuseDistance.
+	RetiredIDs []view.MemberID `json:"retired_ids,omitempty"`
 }
 
 // Change leads from the state with Version-1 to the one with Version. It holds
