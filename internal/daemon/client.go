@@ -233,6 +233,7 @@ func (c *client) close() {
 	d := c.daemon
 	c.isClosed = true
 	c.disconnect(nil)
+	d.scheduler.heldReplayCount -= c.pending.heldReplayCount
 	c.pending, c.labels = pendingRequests{}, labelTable{}
 	c.updateCharges()
 	delete(d.clients, c)

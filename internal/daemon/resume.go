@@ -73,6 +73,7 @@ func (c *client) submitHeldReplay(request *wire.Request) {
 		return
 	}
 	c.pending.heldReplayCount++
+	c.daemon.scheduler.heldReplayCount++
 	c.pending.maxAnswerLength = max(c.pending.maxAnswerLength, computeAnswerLength(request))
 	c.daemon.scheduler.turn.startedCount++
 	c.submitRequest(request)
@@ -88,6 +89,7 @@ func (c *client) trackHeldReplayAnswer(event *wire.Event) {
 		c.heldCount += int(event.GrantCount)
 	}
 	c.daemon.scheduler.idleTurnCount = 0
+	c.daemon.scheduler.heldReplayCount--
 	if c.pending.heldReplayCount--; c.pending.heldReplayCount == 0 {
 		c.updateCharges()
 	}

@@ -70,6 +70,8 @@ type scheduler struct {
 	// handledCount is the number of requests that this iteration has handled.
 	handledCount int
 	inFlight     inFlightCounter
+	// heldReplayCount is the sum of the clients' unanswered replays of held locks.
+	heldReplayCount int
 	// interactive holds the latest requests of two different interactive clients, the newer one first.
 	interactive [2]struct {
 		client *client

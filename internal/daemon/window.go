@@ -13,8 +13,8 @@ const (
 	// A request counts as in flight for at most two periods, so that those which
 	// wait for a stalled master do not stop the ones for other masters.
 	inFlightPeriod = 5 * time.Millisecond
-	// A client has at most one unanswered replay of held locks for each capBytesPerReplay bytes of the cap. Each takes about 250.
-	// Above the shed watermark it has one for each capBytesPerTightReplay and at most maxTightReplayCount, so that they leave the
+	// The clients together have at most one unanswered replay of held locks for each capBytesPerReplay bytes of the cap. Each takes about 250.
+	// Above the shed watermark they have one for each capBytesPerTightReplay and at most maxTightReplayCount, so that they leave the
 	// memory reserve to their groups. No other window applies, so their number follows the round trip.
 	capBytesPerReplay      = 4 << 10
 	capBytesPerTightReplay = 64 << 10
@@ -63,17 +63,19 @@ func (c *client) getLockAllowance(windowCount int) int {
 	switch {
 	case !c.hasSession:
 		return 0
-	case c.connection == nil || !c.isPipelining():
+	case c.connection == nil:
 		return math.MaxInt
 	case c.resumption.phase == resumptionReplaying && c.resumption.ticketCount == 0:
-		return max(c.daemon.computeReplayLimit()-c.pending.countUnanswered(), 0)
+		return max(c.daemon.computeReplayLimit()-c.daemon.scheduler.heldReplayCount, minWindowCount-c.pending.countUnanswered(), 0)
+	case !c.isPipelining():
+		return math.MaxInt
 	}
 	s, period := &c.daemon.scheduler, getPeriod(c.daemon.now)
 	ownCount, shareCount := c.inFlight.getCount(period), windowCount/(s.queue.Len()+1)
 	return max(min(shareCount-ownCount, windowCount-s.inFlight.getCount(period)), minWindowCount-ownCount, 0)
 }
 
-// computeReplayLimit returns the number of unanswered replays of held locks that one client may have in the engine.
+// computeReplayLimit returns the number of unanswered replays of held locks that all clients together may have in the engine.
 func (d *Daemon) computeReplayLimit() int {
 	capBytes := d.capBytes.Load()
 	if d.scheduler.pressure.IsUnderPressure() {

@@ -104,3 +104,29 @@ func TestFullDirectoryConfirmsReleasesWithoutAnEntry(t *testing.T) {
 	c.expectEvent(wire.EventFailed)
 	c.expectNoRecords()
 }
+
+// Freed records stay resident, so the heap has little room beside them.
+func TestIdleSealsRefuseNoLock(t *testing.T) {
+	const directoryCount = 100
+	c := newTestCluster(t, 2, 1<<20, firstNodeMasters)
+	if err := c.engines[0].SetCapBytes(8 << 20); err != nil {
+		t.Fatal(err)
+	}
+	c.engines[0].node.FragmentFileLimit = 2
+	formatName := func(directory, file int) []byte { return fmt.Appendf(nil, "/assets/%d/%c.dat", directory, 'a'+file) }
+	for index := range 4 * directoryCount {
+		c.lock(0, 1, formatName(index/4, index%4), resource.PR, 0)
+		c.expectEvent(wire.EventGranted)
+	}
+	for index, handle := range c.fill(1, "/shot/a.%06d") {
+		if index%100 != 0 {
+			c.unlock(1, handle)
+			c.exchange()
+		}
+	}
+	for directory := range directoryCount {
+		c.lock(1, 1, formatName(directory, 5), resource.PR, 0)
+		c.unlock(1, c.expectEvent(wire.EventGranted).Grants[0].Handle)
+		c.exchange()
+	}
+}

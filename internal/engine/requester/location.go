@@ -55,7 +55,7 @@ func (r *Requester) listAsIdle(groupCell arena.Cell) {
 	group := r.Groups.Get(groupCell)
 	if location := r.getLocationOf(group); !location.has(isListedAsIdle) {
 		location.flags |= isListedAsIdle
-		r.idle.Add(groupCell, group.CountCells())
+		r.idle.Add(groupCell, group.CountCells()+r.countKeptSealCells(groupCell, group))
 	}
 }
 

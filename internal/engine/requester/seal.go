@@ -108,14 +108,36 @@ func (r *Requester) handleSeal(_ view.MemberID, message peer.Seal) {
 	}
 }
 
-// leaveParent notes that the node no longer has a record of the fragment with the given key.
-func (r *Requester) leaveParent(key []byte) {
+// findParent returns the cell and the seal of the parent of the fragment with the given key, or nil if it has none.
+func (r *Requester) findParent(key []byte) (arena.Cell, *seal) {
 	if resource.GetDepth(key) == 0 {
-		return
+		return 0, nil
 	}
 	parentKey := resource.GetParentKey(key)
 	parentCell := r.Groups.Find(resource.HashKey(parentKey), parentKey)
-	parent := r.seals[parentCell]
+	return parentCell, r.seals[parentCell]
+}
+
+// countKeptSealCells returns the memory that the record of a group keeps in use in its own seal, and its share of the parent's.
+func (r *Requester) countKeptSealCells(groupCell arena.Cell, group *store.Group) (cellCount int) {
+	if group.Shape != resource.Fragment || len(r.seals) == 0 {
+		return 0
+	}
+	if own := r.seals[groupCell]; own != nil && own.childCount == 0 {
+		cellCount = sealCells
+	}
+	if _, parent := r.findParent(r.Groups.LoadKey(group)); parent != nil {
+		cellCount += sealCells / parent.childCount
+	}
+	return cellCount
+}
+
+// leaveParent notes that the node no longer has a record of the fragment with the given key.
+func (r *Requester) leaveParent(key []byte) {
+	parentCell, parent := r.findParent(key)
+	if parent == nil {
+		return
+	}
 	parent.childCount--
 	if parent.childCount == 0 {
 		r.listAsIdle(parentCell)
