@@ -1,12 +1,15 @@
 package engine
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -128,5 +131,20 @@ func TestIdleSealsRefuseNoLock(t *testing.T) {
 		c.lock(1, 1, formatName(directory, 5), resource.PR, 0)
 		c.unlock(1, c.expectEvent(wire.EventGranted).Grants[0].Handle)
 		c.exchange()
+	}
+}
+
+func TestFirstMigrationReservesAtMostTheAbortReserve(t *testing.T) {
+	const capBytes = 1 << 20
+	c := newTestCluster(t, 2, capBytes, firstNodeMasters)
+	c.joinWorkers(16, capBytes)
+	name := bytes.Repeat([]byte{'n'}, 4000)
+	c.lock(0, 1, name, resource.PR, 0)
+	c.expectEvent(wire.EventGranted)
+	c.stalled = c.engines[1]
+	c.engines[0].Remaster(wire.RemasterMove, nil, name, 2, func(error) {})
+	c.exchange()
+	if reservedBytes := store.ToBytes(c.engines[0].node.Memory.IncomingCells); reservedBytes == 0 || reservedBytes > capBytes/master.CapPerAbortReserve {
+		t.Errorf("the migration has reserved %d bytes, expected 1 to %d", reservedBytes, capBytes/master.CapPerAbortReserve)
 	}
 }

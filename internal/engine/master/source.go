@@ -79,6 +79,9 @@ func (m *Master) StartMigration(cell arena.Cell, migration Migration) bool {
 	group := m.Groups.Get(groupCopy.Group)
 	cellCount := int(groupCopy.CellCount+groupCopy.CellCount/cellsPerGrowthCell) + minGrowthCells
 	abortCells := m.countAnnouncementCells(cellCount, int(group.KeyLength))
+	if m.Counters.OutgoingCount == 0 { // One announcement fits in each link's share, so a full node can always shed a group.
+		abortCells = min(abortCells, int(m.CapBytes/CapPerAbortReserve/store.CellCost))
+	}
 	if !m.IsAlive(migration.Target) || m.Network.IsWorker(migration.Target) ||
 		m.Network.IsSilent(migration.Target) || m.Network.IsDemoted(m.Self) ||
 		m.Network.IsSilent(m.GetDirectory(group.Hash)) || !m.Network.HasCredit(migration.Target, network.Notice) ||
