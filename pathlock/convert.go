@@ -1,6 +1,7 @@
 package pathlock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/client/session"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
 // undoTimeout bounds the wait for the confirmations after a failed conversion.
@@ -64,77 +66,119 @@ func (l *Lock) weakenNames(ctx context.Context, mode loftlock.Mode) (err error) 
 	return err
 }
 
+// conversion has what a lock holds before its up-conversion.
+type conversion struct {
+	lock      *Lock
+	kind      loftlock.Kind
+	previous  loftlock.Mode
+	heldLocks map[Name]*loftlock.Lock
+	// skippedLinks has the names that have had errLinkOfWaiter.
+	skippedLinks []Name
+}
+
+// strengthenNames takes the names that the file has had and those that it has now, as an acquisition does.
 func (l *Lock) strengthenNames(ctx context.Context, mode loftlock.Mode, options []loftlock.Option) error {
-	lockspaces, err := l.resolution.findJobLockspaces(ctx, l.client, l.locks[0].Kind(), mode)
-	if err != nil {
-		return err
-	} else if !maps.Equal(lockspaces, l.jobLockspaces) {
-		return fmt.Errorf("%w: the lock of the enclosing job does not cover %v", loftlock.ErrDeadlock, mode)
+	held := l.resolution
+	c := &conversion{lock: l, kind: l.locks[0].Kind(), previous: l.Mode(), heldLocks: map[Name]*loftlock.Lock{}}
+	for index, name := range held.Names {
+		c.heldLocks[name] = l.locks[index]
 	}
 	// A wait for an intention releases the others of its set, so the new ones have their own.
-	intentions := newIntentionSet(l.client)
-	defer intentions.abandon()
-	if err := intentions.acquire(ctx, l.intentions.listMissing(l.resolution.listIntentions(mode)), !session.HasNoWait(options)); err != nil {
+	next := &Lock{client: l.client, intentions: newIntentionSet(l.client), conversion: c}
+	defer next.intentions.abandon()
+	if err := next.acquireNames(ctx, loftlock.File{Lockspace: held.resolvedName.Lockspace, Path: held.Path}, c.kind, mode, options); err != nil {
+		unlockAsync(slices.DeleteFunc(next.locks, c.isHeld))
 		return err
 	}
-	for index, lock := range l.locks {
-		name := l.resolution.Names[index]
-		if target := name.SelectMode(mode); !lock.Mode().Covers(target) {
-			if err := lock.Convert(ctx, lock.Mode().Join(target), options...); err != nil {
-				return fmt.Errorf("name %q: %w", name.Name, err)
-			}
-		}
-	}
-	extension := &Lock{client: l.client, resolution: l.resolution, locks: slices.Clone(l.locks), jobLockspaces: lockspaces}
-	if err := extension.acquireGainedNames(ctx, mode, options); err != nil {
-		unlockAsync(extension.locks[len(l.locks):])
-		return err
-	}
-	l.intentions.moveFrom(intentions)
-	l.intentionSequence = l.intentions.getSequence()
+	l.intentions.moveFrom(next.intentions)
+	l.watch.mutex.Lock()
+	defer l.watch.mutex.Unlock()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(extension.locks) > len(l.locks) {
+	if r := next.resolution; len(next.locks) > len(l.locks) {
+		if r.PrimaryIndex, r.earlier = slices.Index(r.Names, held.Names[held.PrimaryIndex]), held; r.Path == held.Path {
+			r.directory = held.directory
+		}
 		l.pin.release()
-		l.resolution, l.locks, l.pin = extension.resolution, extension.locks, extension.resolution.pinPath()
-		l.jobLockspaces = extension.jobLockspaces
+		l.resolution, l.locks, l.pin, l.jobLockspaces = r, next.locks, r.pinPath(), next.jobLockspaces
 	}
-	l.isWriter = mode.Covers(loftlock.CW)
-	l.addPublisher()
+	l.isWriter, l.intentionSequence = mode.Covers(loftlock.CW), l.intentions.getSequence()
+	l.addFlushers()
 	return nil
 }
 
-// acquireGainedNames appends the names that the file has now and that l lacks, until there are none.
-func (l *Lock) acquireGainedNames(ctx context.Context, mode loftlock.Mode, options []loftlock.Option) error {
-	for kind := l.locks[0].Kind(); ; {
-		held := l.resolution
-		if err := callStorage(ctx, held.revalidateCaches); err != nil {
-			return err
-		}
-		current, err := ResolveForClient(ctx, l.client, loftlock.File{Lockspace: held.resolvedName.Lockspace, Path: held.Path})
-		var links lockedLinks
-		if err == nil && !slices.Contains(held.Names, current.inodeName) { // A waiter for a held inode has the name of its own link.
-			links, err = current.waitForLockedLinks(ctx, l.client, kind, mode, !session.HasNoWait(options))
-		}
-		if err != nil {
-			return err
-		}
-		current = current.withLinks(links)
-		gained := slices.DeleteFunc(current.Names, func(name Name) bool { return slices.Contains(held.Names, name) })
-		if len(gained) == 0 {
-			return nil
-		}
-		current.Names, current.PrimaryIndex = slices.Concat(held.Names, gained), held.PrimaryIndex
-		current.directory, current.symlinks = held.directory, held.symlinks
-		l.resolution = current
-		l.jobLockspaces, err = current.findJobLockspaces(ctx, l.client, kind, mode)
-		for err == nil && len(l.locks) < len(current.Names) {
-			err = l.acquireNextName(ctx, kind, mode, links, options)
-		}
-		if err != nil {
-			return err
+func (c *conversion) isHeld(lock *loftlock.Lock) bool { return slices.Contains(c.lock.locks, lock) }
+
+// addHeldNames returns current with the names that the lock holds, in locking order. c may be nil.
+func (c *conversion) addHeldNames(current *Resolution) *Resolution {
+	if c == nil {
+		return current
+	}
+	held, extended := c.lock.resolution.Names, *current
+	extended.Names = slices.Clone(held)
+	for _, name := range current.Names {
+		if c.heldLocks[name] == nil && !slices.Contains(c.skippedLinks, name) {
+			extended.Names = append(extended.Names, name)
 		}
 	}
+	// Only the first name can be a relative path, and the others can look like one.
+	getRank := func(name Name) resource.Rank { return resource.GetRank(name.Name, name != held[0]) }
+	slices.SortStableFunc(extended.Names, func(first, second Name) int {
+		return cmp.Or(cmp.Compare(getRank(first), getRank(second)), cmp.Compare(first.Name, second.Name))
+	})
+	return &extended
+}
+
+// listIntentions returns the intentions that a lock on r needs in mode, without those that it has. c may be nil.
+func (c *conversion) listIntentions(r *Resolution, mode loftlock.Mode) []loftlock.SetMember {
+	if c == nil {
+		return r.listIntentions(mode)
+	}
+	intentions := r.listIntentions(mode)
+	for r = c.lock.resolution; r != nil; r = r.earlier {
+		intentions = append(intentions, r.listIntentions(mode)...)
+	}
+	return c.lock.intentions.listMissing(intentions)
+}
+
+// checkJob returns an error if a held name would need another of lockspaces. c may be nil.
+func (c *conversion) checkJob(lockspaces map[string]string, mode loftlock.Mode) error {
+	if c != nil && slices.ContainsFunc(c.lock.resolution.Names, func(name Name) bool { return lockspaces[name.Name] != c.lock.jobLockspaces[name.Name] }) {
+		return fmt.Errorf("%w: the lock of the enclosing job does not cover %v", loftlock.ErrDeadlock, mode)
+	}
+	return nil
+}
+
+// convertNextName converts the next name if the lock holds it, and otherwise calls request.
+func (l *Lock) convertNextName(
+	ctx context.Context, mode loftlock.Mode, isLink bool, options []loftlock.Option, request func(context.Context) (*loftlock.Lock, error),
+) (*loftlock.Lock, error) {
+	name := l.resolution.Names[len(l.locks)]
+	lock, isHeld := l.conversion.heldLocks[name]
+	if isHeld && lock.Mode().Covers(name.SelectMode(mode)) {
+		return lock, nil
+	}
+	err := l.watchWaiters(ctx, mode, isLink && !isHeld, func(ctx context.Context) (err error) {
+		if isHeld {
+			return lock.Convert(ctx, lock.Mode().Join(name.SelectMode(mode)), options...)
+		}
+		lock, err = request(ctx)
+		return err
+	})
+	return lock, err
+}
+
+// weakenHeldLocks gives those of locks that the lock holds their previous mode, and returns the others. c may be nil.
+func (c *conversion) weakenHeldLocks(ctx context.Context, locks []*loftlock.Lock) (gained []*loftlock.Lock) {
+	if c == nil {
+		return locks
+	}
+	for name, lock := range c.heldLocks {
+		if slices.Contains(locks, lock) {
+			_ = lock.Convert(ctx, name.SelectMode(c.previous)) // It takes place also without a confirmation.
+		}
+	}
+	return slices.DeleteFunc(locks, c.isHeld)
 }
 
 // listMissing returns the members that s does not hold.

@@ -28,6 +28,8 @@ type Lock struct {
 	intentionSequence uint64
 	// jobLockspaces replace the lockspaces of the names that an enclosing job holds.
 	jobLockspaces map[string]string
+	// conversion is set if this Lock only takes the names for the up-conversion of another.
+	conversion *conversion
 	// pin is guarded by the mutex of watch.
 	pin      *inodePin
 	watch    pathWatch
@@ -36,6 +38,7 @@ type Lock struct {
 	mutex sync.Mutex
 	// flushers write the holder's changes to a network file system before the release.
 	flushers     []func() error
+	flushedPath  string
 	hasPublisher bool
 }
 
@@ -49,15 +52,11 @@ func Acquire(
 	lock := &Lock{client: client, isWriter: mode.Covers(loftlock.CW), intentions: newIntentionSet(client)}
 	if err := lock.acquireNames(ctx, file, kind, mode, options); err != nil {
 		lock.intentions.abandon()
-		_ = lock.releaseNames(ctx) // err is the one to report.
+		_ = lock.releaseNames(ctx, 0) // err is the one to report.
 		return nil, err
 	}
-	resolution := lock.resolution
-	lock.pin = resolution.pinPath()
-	if resolution.volume.isCached {
-		lock.flushers = append(lock.flushers, func() error { return flushFile(resolution.Path) })
-	}
-	lock.addPublisher()
+	lock.pin = lock.resolution.pinPath()
+	lock.addFlushers()
 	lock.startWatch(ctx, file.Path)
 	return lock, nil
 }
@@ -72,9 +71,14 @@ func (r *Resolution) pinPath() *inodePin {
 	return nil
 }
 
-// addPublisher makes a writer on NFS 3 publish its directory entry before the release.
-func (l *Lock) addPublisher() {
-	if resolution := l.resolution; resolution.volume.isNFS3 && l.isWriter && !l.hasPublisher {
+// addFlushers makes the release write the file's changes, and a writer on NFS 3 publish its directory entry.
+func (l *Lock) addFlushers() {
+	resolution := l.resolution
+	if resolution.volume.isCached && resolution.Path != l.flushedPath {
+		l.flushers = append(l.flushers, func() error { return flushFile(resolution.Path) })
+		l.flushedPath, l.hasPublisher = resolution.Path, false
+	}
+	if resolution.volume.isNFS3 && l.isWriter && !l.hasPublisher {
 		state := readDirectoryState(resolution.directory)
 		l.flushers, l.hasPublisher = append(l.flushers, func() error { return resolution.publishEntry(state) }), true
 	}
@@ -95,14 +99,14 @@ func (l *Lock) acquireNames(
 		if err != nil {
 			return err
 		}
-		resolution = resolution.withLinks(links)
+		resolution = l.conversion.addHeldNames(resolution.withLinks(links))
 		if err := l.adoptJob(ctx, resolution, kind, mode); err != nil {
 			return err
 		}
 		if err := l.adoptResolution(ctx, resolution); err != nil {
 			return err
 		}
-		intentions, hasAllNames := resolution.listIntentions(mode), len(l.locks) == len(resolution.Names)
+		intentions, hasAllNames := l.conversion.listIntentions(resolution, mode), len(l.locks) == len(resolution.Names)
 		if hasAllNames && l.intentions.hasAll(intentions) {
 			l.intentionSequence = l.intentions.getSequence()
 			return nil
@@ -122,7 +126,7 @@ func (l *Lock) acquireNames(
 			err = l.intentions.waitForAnswers(ctx)
 		}
 		if errors.Is(err, loftlock.ErrWouldBlock) {
-			if err = l.releaseNames(ctx); err == nil {
+			if err = l.releaseNames(ctx, 0); err == nil {
 				err = l.intentions.resolveConflict(ctx, !session.HasNoWait(options))
 			}
 			if err == nil {
@@ -147,32 +151,52 @@ func (l *Lock) adoptJob(ctx context.Context, next *Resolution, kind loftlock.Kin
 		return nil
 	}
 	lockspaces, err := next.findJobLockspaces(ctx, l.client, kind, mode)
+	if err == nil {
+		err = l.conversion.checkJob(lockspaces, mode)
+	}
 	if err != nil || maps.Equal(lockspaces, l.jobLockspaces) {
 		return err
 	}
 	l.jobLockspaces = lockspaces
-	return l.releaseNames(ctx)
+	return l.releaseNames(ctx, 0)
 }
 
-func (l *Lock) acquireNextName(ctx context.Context, kind loftlock.Kind, mode loftlock.Mode, links lockedLinks, options []loftlock.Option) error {
-	name, request := l.resolution.Names[len(l.locks)], l.requestName
-	if isKnown, isLink := links[name.Name]; isLink && !isKnown {
-		request = l.requestPossibleLink
+func (l *Lock) getTarget(name Name, kind loftlock.Kind) loftlock.Resource {
+	name.Lockspace = cmp.Or(l.jobLockspaces[name.Name], name.Lockspace)
+	return name.Resource(kind)
+}
+
+func (l *Lock) acquireNextName(ctx context.Context, kind loftlock.Kind, mode loftlock.Mode, links lockedLinks, options []loftlock.Option) (err error) {
+	name := l.resolution.Names[len(l.locks)]
+	isKnown, isLink := links[name.Name]
+	request := func(ctx context.Context) (*loftlock.Lock, error) {
+		if isLink && !isKnown {
+			return l.requestPossibleLink(ctx, l.getTarget(name, kind), name.SelectMode(mode), options)
+		}
+		return l.requestName(ctx, l.getTarget(name, kind), name.SelectMode(mode), options)
 	}
-	target := name.Resource(kind)
-	target.Lockspace = cmp.Or(l.jobLockspaces[name.Name], target.Lockspace)
-	granted, err := request(ctx, target, name.SelectMode(mode), options)
-	if err != nil {
+	var granted *loftlock.Lock
+	if l.conversion == nil {
+		granted, err = request(ctx)
+	} else {
+		granted, err = l.convertNextName(ctx, mode, isLink, options, request)
+	}
+	if errors.Is(err, errLinkOfWaiter) {
+		l.conversion.skippedLinks = append(l.conversion.skippedLinks, name)
+		l.resolution.Names = slices.Delete(l.resolution.Names, len(l.locks), len(l.locks)+1)
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("name %q: %w", name.Name, err)
 	}
 	l.locks = append(l.locks, granted)
 	return nil
 }
 
-func (l *Lock) releaseNames(ctx context.Context) error {
-	locks := l.locks
-	l.locks = nil
-	return releaseLocks(ctx, l.client, locks)
+// releaseNames keeps only the first keptCount names.
+func (l *Lock) releaseNames(ctx context.Context, keptCount int) error {
+	outdated := l.locks[keptCount:]
+	l.locks = l.locks[:keptCount]
+	return releaseLocks(ctx, l.client, l.conversion.weakenHeldLocks(ctx, outdated))
 }
 
 func (l *Lock) requestName(
@@ -227,9 +251,8 @@ func (l *Lock) adoptResolution(ctx context.Context, next *Resolution) error {
 	} else if keptCount > 0 && l.resolution.PrimaryIndex < keptCount {
 		next.PrimaryIndex = l.resolution.PrimaryIndex
 	}
-	outdated := l.locks[keptCount:]
-	l.resolution, l.locks = next, l.locks[:keptCount]
-	return releaseLocks(ctx, l.client, outdated)
+	l.resolution = next
+	return l.releaseNames(ctx, keptCount)
 }
 
 // releaseLocks releases locks in one write, and waits for the confirmations.

@@ -95,6 +95,8 @@ type Resolution struct {
 	// directory is the nearest existing directory above Path.
 	directory string
 	volume    volume
+	// earlier is the resolution before a conversion has added names.
+	earlier *Resolution
 }
 
 // isExclusionOnly reports whether the sequence number, value block and listing of name are ignored; see isOpaque.

@@ -27,10 +27,16 @@ func TestLibrary(t *testing.T) {
 		"Conversions": testConversions, "Blocking": testBlocking, "PathChange": testPathChange, "Tree": testTree,
 		"EnforcedLock": testEnforcedLock, "Python": testPython, "Wrapper": testWrapper, "Examples": testExamples, "Exports": testExports,
 		"HostExit": testHostExit, "SignaledHelper": testSignaledHelper, "KilledHelper": testKilledHelper,
-		"StoppedHelper": testStoppedHelper, "Eviction": testEviction, "Exec": testExec,
+		"StoppedHelper": testStoppedHelper, "Eviction": testEviction, "Exec": testExec, "SharedConversionCases": testSharedConversionCases,
 	} {
 		t.Run(name, func(t *testing.T) { test(newFixture(t, cluster)) })
 	}
+}
+
+func testSharedConversionCases(f *fixture) {
+	script, err := filepath.Abs("../../pathlock/testdata/conversions.sh")
+	requireSuccess(f, err)
+	requireSuccess(f, runCommand(f.newCommand(script, f.cluster.GetBinary(), f.cluster.GetSocketPath(1), compileProgram(f, "tests/driver.c"))))
 }
 
 func TestHosts(t *testing.T) {

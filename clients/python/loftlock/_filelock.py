@@ -12,6 +12,7 @@ from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Literal
 
 from ._base import BaseLock
+from ._conversion import FileHold
 from ._errors import LoftlockError
 from ._hold import Hold
 from ._lock import AsyncLock, Lock
@@ -90,6 +91,9 @@ class BaseFileLock(BaseLock):
 
     def _list_files(self) -> list[tuple[bytes, Mode]]:
         return [(self._path, mode) for mode in self._options.modes.values()]
+
+    def _create_hold(self, owner: object, is_async: bool) -> Hold:
+        return FileHold(self._name, self._options, owner, is_async)
 
     def _resolve_name(self, hold: Hold, is_locked: bool) -> Steps[Resolution]:
         return hold.resolve_file(self._path, is_locked)

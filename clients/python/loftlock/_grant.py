@@ -54,13 +54,10 @@ class GrantOptions(Protocol):
 class GrantOwner(Protocol):
     """The part of a Hold that a Grant uses."""
 
-    def extend_grant(self, grant: Grant, mode: Mode, is_try: bool, deadline: float) -> Steps[None]:
-        """Lock in `mode` the names that the file of `grant` has gained since it was granted."""
-
-    def extend_intentions(
+    def strengthen_grant(
         self, grant: Grant, mode: Mode, is_try: bool, deadline: float
     ) -> Steps[None]:
-        """Take the intentions that `grant` needs in `mode`."""
+        """Lock in `mode` the names that the file of `grant` has had, and those that it has now."""
 
     def raise_sequence(self, grant: Grant) -> None:
         """Order `grant` after the tree locks above it."""
@@ -357,13 +354,9 @@ class Grant:
             self._check_held()
             hold = cast("GrantOwner", self._connection.holds[self])
         if self._resolution.path:
-            yield from hold.extend_intentions(self, mode, bool(flags), deadline)
-        for handle, target in self._list_targets(mode):
-            if not handle.mode.covers(target):
-                yield from handle.convert(target, flags, deadline)
-        if self._resolution.path:
-            self._check_held()
-            yield from hold.extend_grant(self, mode, bool(flags), deadline)
+            yield from hold.strengthen_grant(self, mode, bool(flags), deadline)
+        else:
+            yield from self._primary.convert(mode, flags, deadline)
         self._update_sequence()
         hold.raise_sequence(self)
 

@@ -60,14 +60,25 @@ class Handle:
         if last and last.is_abandoned and not (yield Wait(self.connection, last, deadline)):
             raise Timeout(self.name)
 
-    def convert(self, mode: Mode, flags: int, deadline: float) -> Steps[None]:
-        """Change the mode; see Grant.convert. Between PR and CW the result is PW."""
+    def convert(
+        self,
+        mode: Mode,
+        flags: int,
+        deadline: float,
+        watch: Callable[[Request], Steps[None]] | None = None,
+    ) -> Steps[None]:
+        """Change the mode; see Grant.convert. Between PR and CW the result is PW.
+
+        `watch` runs while the request waits, and withdraws it by an exception.
+        """
         connection = self.connection
         yield from self.wait_for_abandoned_conversion(deadline)
         conversion = _Conversion(self, mode)
         try:
             with mutex:
                 request = self._append_conversion(conversion, flags)
+            if watch:
+                yield from watch(request)
             if not (yield from wait_or_cancel(connection, request, deadline)):
                 conversion.abandon()
         except BaseException:

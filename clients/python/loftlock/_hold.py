@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import dataclasses
 import functools
 import math
 import os
@@ -28,8 +27,8 @@ from ._errors import (
 )
 from ._grant import Grant, release_grants
 from ._handle import LockRequest, wait_or_cancel
-from ._intention import Intentions, list_intentions
-from ._interrupts import mutex, reraise_interrupt, run_atomically
+from ._intention import Intentions, Plan, list_intentions
+from ._interrupts import mutex, reraise_interrupt
 from ._job import Member, find_job_lockspaces, is_in_job
 from ._links import LinkSearch, add_links
 from ._nameset import NameSet
@@ -110,30 +109,12 @@ class Hold:
         self.connection = connection
         options = self.options
         self.grants = [Grant(connection, self.name, kind, options) for kind in options.modes]
-        resolution = self.resolution = yield from resolve(self, False)
-        if resolution.file:
-            yield from self._add_locked_links(resolution)
         try:
-            directories = resolution.symlinks, resolution.shared_inodes
-            while len(self.requests) < len(resolution.names):
-                if not resolution.path or (yield from self._begin_file(resolution)):
-                    yield from self._try_remaining_names(resolution)
-                    for name in resolution.names[len(self.requests) :]:
-                        yield from self._acquire_name_or_link(name)
-                yield from self._revalidate_caches()
-                # The previous holder may have created or replaced the file.
-                if resolution.path:
-                    resolution = yield from resolve(self, True)
-                    yield from self._add_locked_links(resolution)
-                    yield from self._adopt_resolution(resolution)
-                    if directories != (resolution.symlinks, resolution.shared_inodes):
-                        directories = resolution.symlinks, resolution.shared_inodes
-                        yield from self._release_names(0)  # The intentions cover other ones.
-            if resolution.volume.is_nfs3:
-                yield self._create_call(functools.partial(record_change_time, resolution))
+            yield from self._acquire_names(resolve)
         except LoftlockError:
             yield from self._release_names(0)
             raise
+        resolution = self.resolution
         with mutex:
             for index, grant in enumerate(self.grants):
                 grant._activate([request.handles[index] for request in self.requests], resolution)
@@ -141,14 +122,43 @@ class Hold:
                 connection.holds[grant] = self
         resolution.pin = None  # The grants keep it.
 
+    def _acquire_names(self, resolve: Callable[[Hold, bool], Steps[Resolution]]) -> Steps[None]:
+        """Resolve again after the grants, until the names no longer change."""
+        resolution = self.resolution = yield from resolve(self, False)
+        yield from self._complete_names(resolution)
+        directories = resolution.symlinks, resolution.shared_inodes
+        while len(self.requests) < len(resolution.names):
+            if not resolution.path or (yield from self._begin_file(resolution)):
+                yield from self._try_remaining_names(resolution)
+                for name in resolution.names[len(self.requests) :]:
+                    yield from self._acquire_name_or_link(name)
+            yield from self._revalidate_caches()
+            # The previous holder may have created or replaced the file.
+            if resolution.path:
+                resolution = yield from resolve(self, True)
+                yield from self._complete_names(resolution)
+                yield from self._adopt_resolution(resolution)
+                if directories != (resolution.symlinks, resolution.shared_inodes):
+                    directories = resolution.symlinks, resolution.shared_inodes
+                    yield from self._release_names(0)  # The intentions cover other ones.
+        if resolution.volume.is_nfs3:
+            yield self._create_call(functools.partial(record_change_time, resolution))
+
+    def _adopt_job(self, lockspaces: dict[bytes, bytes]) -> Steps[None]:
+        """Release all names if `lockspaces` is not the result of their find_job_lockspaces."""
+        if lockspaces != self._job_lockspaces:
+            self._job_lockspaces = lockspaces
+            yield from self._release_names(0)
+
+    def _list_intentions(self, resolution: Resolution) -> Plan:
+        return list_intentions(resolution, _select_intention_mode(self.options.modes.values()))
+
     def _begin_file(self, resolution: Resolution) -> Steps[bool]:
         """Take the intentions and the next name, or return false without any name after a wait."""
         if is_in_job():
             lockspaces = yield from find_job_lockspaces(self, resolution, self.options.modes)
-            if lockspaces != self._job_lockspaces:
-                self._job_lockspaces = lockspaces
-                yield from self._release_names(0)
-        plan = list_intentions(resolution, _select_intention_mode(self.options.modes.values()))
+            yield from self._adopt_job(lockspaces)
+        plan = self._list_intentions(resolution)
         if not plan or (self.intentions and self.intentions[0].plan == plan):
             return True
         self.release_coverage(None)
@@ -186,24 +196,6 @@ class Hold:
         for index, request in enumerate(requests, start):
             if not request.handles:
                 return (yield from self._release_names(index))
-
-    def extend_intentions(
-        self, grant: Grant, mode: Mode, is_try: bool, deadline: float
-    ) -> Steps[None]:
-        """Take the intentions that `grant` needs in `mode`."""
-        plan = list_intentions(grant._resolution, mode)
-        if not plan or any(intentions.plan == plan for intentions in self.intentions):
-            return
-        waiter = Hold(self.name, self.options, self.owner, get_current_task() is not None)
-        waiter.connection, waiter.is_try, waiter.deadline = self.connection, is_try, deadline
-        intentions = Intentions.request(waiter, plan)
-        try:
-            yield from intentions.resolve_conflicts(waiter)
-            with mutex:
-                grant._check_held()
-                run_atomically((self.intentions.append, intentions), (intentions.users.add, self))
-        finally:
-            waiter.release_coverage(None)
 
     def release_coverage(self, confirmation: Request | None) -> None:
         """Release the guards and the intentions. `confirmation` is shared by all of them."""
@@ -294,49 +286,6 @@ class Hold:
         resolution: Resolution = call(may_block) or (yield self._create_call(call))
         return resolution
 
-    def extend_grant(self, grant: Grant, mode: Mode, is_try: bool, deadline: float) -> Steps[None]:
-        """Lock in `mode` the names that the file of `grant` has gained since it was granted."""
-        options = dataclasses.replace(self.options, mode=mode, kind=grant.kind)
-        extension = Hold(self.name, options, self.owner, get_current_task() is not None)
-        extension.connection, extension.resolution = self.connection, grant._resolution
-        extension._job_lockspaces = self._job_lockspaces
-        extension.grants, extension.is_try, extension.deadline = [grant], is_try, deadline
-        try:
-            yield from extension._acquire_new_names(grant)
-        except BaseException:
-            for request in extension.requests:
-                if not (request.handles and request.handles[0] in grant._handles):
-                    request.abandon()
-            raise
-
-    def _acquire_new_names(self, grant: Grant) -> Steps[None]:
-        previous = grant._resolution
-        names = list(previous.names)
-        while True:
-            yield from self._revalidate_caches()
-            resolution = self.resolution = yield from self.resolve_file(previous.path, True)
-            # A waiter for the same inode holds the name of its own link.
-            if resolution.names[-1] not in previous.names:
-                yield from self._add_locked_links(resolution)
-            held_names = {name[:2] for name in names}
-            if not (new_names := [name for name in resolution.names if name[:2] not in held_names]):
-                break
-            for name in new_names:
-                yield from self._acquire_name_or_link(name)
-            names += new_names
-        if self.requests:
-            resolution.names, resolution.primary_index = names, previous.primary_index
-            resolution.directory = previous.directory
-            handles = grant._handles + [request.handles[0] for request in self.requests]
-            with mutex:
-                grant._check_held()
-                run_atomically(
-                    (setattr, grant, "_handles", handles),
-                    (setattr, grant, "_resolution", resolution),
-                    (setattr, grant, "_pin", (grant._pin, resolution.pin)),
-                )
-        resolution.pin = None
-
     def _create_call(self, function: Callable[[], object]) -> Call:
         """Return the step that calls the blocking `function`, or raises Timeout at the deadline."""
         call = self.options.create_call(function)
@@ -361,7 +310,8 @@ class Hold:
         for grant in self.grants:
             grant._forget()
 
-    def _add_locked_links(self, resolution: Resolution) -> Steps[None]:
+    def _complete_names(self, resolution: Resolution) -> Steps[None]:
+        """Add the names of the locked hard links."""
         if not (links := resolution.get_links()):
             return
         if links != self._searched_links:

@@ -58,6 +58,7 @@ class Resolution:
         "common_names",
         "directory",
         "directory_change_time",
+        "earlier",
         "entry_access_name",
         "file",
         "is_opaque",
@@ -89,6 +90,7 @@ class Resolution:
         # The inode of each traversed link of that mount, and whether it is the last component.
         self.symlinks: list[tuple[int, bool]] = []
         self.volume = _NO_VOLUME
+        self.earlier: Resolution | None = None  # before a conversion has added names
         self.pin: InodePin | None = None
         self.file: os.stat_result | None = None
         self.other_inodes: Container[int] = ()  # of further files whose links a search also finds

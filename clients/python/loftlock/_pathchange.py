@@ -34,16 +34,19 @@ class PathWatch:
         # Describes a new target of the path's last component, which is no error at a writer's
         # release: switching a link under its own lock is a way to publish.
         self.link_switch = ""
+        self._kind = kind
+        # These had no other holder. Later callers conflict with the lock's own names.
+        self._cleared_names: set[ResourceName] = set()
+        self.adopt_resolution(resolution)
+
+    def adopt_resolution(self, resolution: Resolution) -> None:
+        """Watch the file of `resolution`, as after a conversion that has added its names."""
         volume = resolution.volume
         self.may_block = volume.may_block() and not volume.loftlock_mountpoint
         outer, whole = resolution.traces
         is_on_mount = bool(volume.loftlock_mountpoint)
         self.enters_mount = is_on_mount or outer.destination != whole.destination
-        self._resolution = resolution
-        self._kind = kind
-        self._pin = resolution.pin
-        # These had no other holder. Later callers conflict with the lock's own names.
-        self._cleared_names: set[ResourceName] = set()
+        self._resolution, self._pin = resolution, resolution.pin
 
     def list_unheld_names(
         self, is_writer: bool, includes_mounts: bool = False
@@ -74,16 +77,20 @@ class PathWatch:
             device = resolution.file.st_dev if resolution.file else volume.mount.device
             if not file or file.st_dev != device:
                 return []
-            return [ResourceName(volume.lockspace, b"%sflock/%d" % (volume.prefix, file.st_ino))]
+            return [self._get_inode_name(file)]
         is_same_file = file and resolution.file and os.path.samestat(file, resolution.file)
         is_skipped = self.enters_mount and not includes_mounts
         if self.change or is_same_file or is_skipped:
             return []
-        names = [b"%sflock/%d" % (volume.prefix, file.st_ino)] if file else []
+        names = [self._get_inode_name(file).name] if file else []
         moved = self._pin.read_path() if self._pin and resolution.file else b""
         if moved != current and moved.startswith(volume.mount.mountpoint.rstrip(b"/") + b"/"):
             names.append(volume.get_path_name(volume.trees[0], moved))
         return list({ResourceName(volume.lockspace, name) for name in names} - self._cleared_names)
+
+    def _get_inode_name(self, file: os.stat_result) -> ResourceName:
+        volume = self._resolution.volume
+        return ResourceName(volume.lockspace, b"%sflock/%d" % (volume.prefix, file.st_ino))
 
     def _report_change(self, description: str) -> None:
         self.change = self.change or f"the locked path has changed: {description}"
@@ -116,7 +123,7 @@ class PathWatch:
             if not (holders and self._resolution.file):
                 return holders
             # A caller that came after the rename holds the new path while it waits for our inode.
-            own_dump = yield from request_dump(self._resolution.names[-1])
+            own_dump = yield from request_dump(self._get_inode_name(self._resolution.file))
             waiters = {(waiter["pid"], waiter["node"]) for waiter in own_dump["waiting"]}
             return {holder for holder in holders if holder[:2] not in waiters}
 
