@@ -2,19 +2,17 @@ package lockfs
 
 import (
 	"errors"
-	"runtime"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
-	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 )
 
 // A name can be missing because the holder of an enforced lock is replacing it. Its lookup cannot wait, since the kernel
 // has locked the directory, and ESTALE does not restart a revalidation. So it reports a link to the name itself, and the
-// caller waits while it reads that link.
+// caller waits while it reads that link. A change that would not follow the link is restarted instead.
 
 // repeatedLookupTimeout is how long the next enforced lock waits for a caller that has read a retry link. No request ends
 // a stat, and a slower caller only waits again.
@@ -26,76 +24,132 @@ type retryLink struct {
 	conflict *accesslock.ConflictError
 }
 
-// followingCalls follow a symbolic link in their last component, unless the argument at flagsIndex has one of flags.
-var followingCalls = map[int]struct {
-	flagsIndex int
-	flags      uint64
-}{
-	unix.SYS_OPENAT:     {2, unix.O_NOFOLLOW | unix.O_CREAT},
-	unix.SYS_NEWFSTATAT: {3, unix.AT_SYMLINK_NOFOLLOW},
-	unix.SYS_STATX:      {2, unix.AT_SYMLINK_NOFOLLOW},
-	unix.SYS_FACCESSAT2: {3, unix.AT_SYMLINK_NOFOLLOW},
-	unix.SYS_FACCESSAT:  {}, unix.SYS_EXECVE: {}, unix.SYS_CHDIR: {},
-}
-
-// followsLinks reports whether the thread's call is known to follow each symbolic link of its path, and creates nothing.
-func followsLinks(threadID uint32) bool {
-	number, arguments, isKnown := callerinfo.ReadCallArguments(threadID)
-	call, isListed := followingCalls[number]
-	if runtime.GOARCH == "amd64" && !isListed {
-		call.flagsIndex, isListed = 1, number == legacyOpen || number == legacyStat || number == legacyAccess
-		if number == legacyOpen {
-			call.flags = unix.O_NOFOLLOW | unix.O_CREAT
-		}
-	}
-	return isKnown && isListed && arguments[call.flagsIndex]&call.flags == 0
-}
-
-// The numbers of x86-64. The 32-bit calls with these numbers are write, and mount, which follows links.
-const legacyStat, legacyAccess = 4, 21
-
 // Lookup implements fuse.RawFileSystem.
 func (e *enforcer) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	c := e.newCall(cancel, header, false).addChangedName(header.NodeId, name)
-	access := c.access
-	for _, access.IsWrite = range []bool{false, true} { // The locks of a writer exclude more.
-		if hold := e.accessLocks.HoldCached(access); hold != nil {
-			defer hold.Release()
-			return e.fileSystem.Lookup(cancel, header, name, out)
+	l := enforcedLookup{e.newCall(cancel, header, false).addChangedName(header.NodeId, name), e.calls.getCall(header.Pid), header, out}
+	if l.isExempt() {
+		return e.fileSystem.Lookup(cancel, header, name, out)
+	}
+	if l.isLookup = true; l.call.startLookup(l.names[0]) {
+		return fuse.Status(unix.ESTALE)
+	}
+	state := l.call.getState()
+	if state.wasStale && state.restart.names == nil {
+		if conflict := l.retainForOpen(); conflict != nil {
+			return l.reportWait(conflict)
 		}
 	}
-	lookUp := func() (status fuse.Status, isMissing bool) {
-		status = e.fileSystem.Lookup(cancel, header, name, out)
-		return status, status == fuse.ENOENT || status.Ok() && out.NodeId == 0
+	status := l.findName(state)
+	if state.hasRetainedAccess && l.isMissing(status) {
+		if described, isKnown := readPathCall(header.Pid); isKnown && !l.mayCreate(described) {
+			l.call.finish() // The restarted call has ended.
+		}
 	}
-	if status, isMissing := lookUp(); !isMissing || c.isExempt() {
+	return status
+}
+
+// enforcedLookup is one LOOKUP request.
+type enforcedLookup struct {
+	*accessCall
+	call   *systemCall
+	header *fuse.InHeader
+	out    *fuse.EntryOut
+}
+
+func (l enforcedLookup) lookUpInSource() fuse.Status {
+	*l.out = fuse.EntryOut{}
+	return l.fileSystem.Lookup(l.from.interrupted, l.header, l.names[0].name, l.out)
+}
+
+func (l enforcedLookup) isMissing(status fuse.Status) bool {
+	return status == fuse.ENOENT || status.Ok() && l.out.NodeId == 0
+}
+
+func (l enforcedLookup) mayCreate(described pathCall) bool {
+	l.mutex.Lock()
+	parentName := l.names[0].parent.name
+	l.mutex.Unlock()
+	return described.mayCreate(l.from.threadID, parentName, l.names[0].name)
+}
+
+// retainForOpen takes the access locks of a regular file whose open may have used its restart, since that could not look
+// the name up again after a wait. It returns nil unless the lookup must wait instead.
+func (l enforcedLookup) retainForOpen() *accesslock.ConflictError {
+	var stat unix.Statx_t
+	described, _ := readPathCall(l.from.threadID)
+	if !described.isOpen || !described.followsLinks || !l.nodes.withNode(l.header.NodeId, func(parent *node) error {
+		return readStatWithFlags(parent.descriptor, l.names[0].name, l.source.getStatFlags(), &stat)
+	}).Ok() || stat.Mode&unix.S_IFMT != unix.S_IFREG {
+		return nil
+	}
+	l.access.IsWrite, l.access.PassesWaiters, l.access.Inode = described.isWrite, true, stat.Ino
+	hold, err := l.tryHold()
+	if err == nil {
+		l.call.retainAccess(l.accessCall, hold, slowRestartTimeout)
+	}
+	conflict, _ := errors.AsType[*accesslock.ConflictError](err) // The open reports another error.
+	return conflict
+}
+
+// findName reports a missing name only under its access locks, or to a call that does not wait.
+func (l enforcedLookup) findName(state callState) fuse.Status {
+	access := l.access
+	for _, access.IsWrite = range []bool{false, true} { // The locks of a writer exclude more.
+		if hold := l.accessLocks.HoldCached(access); hold != nil {
+			defer hold.Release()
+			return l.lookUpInSource()
+		}
+	}
+	if status := l.lookUpInSource(); !l.isMissing(status) {
 		return status
 	}
 	// The kernel does not cache ENOENT. A missing name that it had cached for the holder would not make others wait.
-	mayWait := followsLinks(header.Pid)
-	if !mayWait && mayCreateName(header.Pid) { // A change waits in its own request.
+	described, isKnown := readPathCall(l.from.threadID)
+	if !isKnown || state.restart.hidesLast {
 		return fuse.ENOENT
 	}
-	c.access.PassesWaiters, *out = true, fuse.EntryOut{}
-	hold, err := c.tryHold()
-	switch conflict, isConflict := errors.AsType[*accesslock.ConflictError](err); {
-	case isConflict && mayWait:
-		return e.nodes.withNode(header.NodeId, func(parent *node) error {
-			e.reportRetryLink(header.Caller, parent, out)
-			e.retryLinks.Store(out.NodeId, &retryLink{c, conflict})
-			return nil
-		})
+	l.access.IsWrite, l.access.PassesWaiters = described.isChange, !described.isChange || state.wasStale
+	hold, err := l.tryHold()
+	conflict, isConflict := errors.AsType[*accesslock.ConflictError](err)
+	switch {
+	case errors.Is(err, unix.EDEADLK), isConflict && l.mayCreate(described): // A creation waits in its own request.
+		return fuse.ENOENT
+	case isConflict && described.followsLinks:
+		return l.reportWait(conflict)
+	case isConflict && described.isChange:
+		return toStatus(l.restartChange(conflict))
 	case isConflict:
 		return fuse.ENOENT
 	case err != nil:
 		return toStatus(err)
 	}
 	defer hold.Release()
-	status, isMissing := lookUp() // An enforced lock may have ended since the first.
-	if isMissing && hold.IsWithinJob() {
+	status := l.lookUpInSource() // An enforced lock may have ended since the first.
+	if l.isMissing(status) && hold.IsWithinJob() {
 		return fuse.ENOENT
 	}
 	return status
+}
+
+// restartChange returns the error for a change that does not follow links, and whose path has a missing name.
+func (l enforcedLookup) restartChange(conflict *accesslock.ConflictError) error {
+	if err := l.takeInterruption(); err != nil {
+		return err
+	}
+	if !l.call.getState().canRestart(l.names...) {
+		return unix.EBUSY
+	}
+	return l.restartAndWait(l.call, conflict)
+}
+
+// reportWait reports a retry link.
+func (l enforcedLookup) reportWait(conflict *accesslock.ConflictError) fuse.Status {
+	*l.out = fuse.EntryOut{}
+	return l.nodes.withNode(l.header.NodeId, func(parent *node) error {
+		l.reportRetryLink(l.header.Caller, parent, l.out)
+		l.retryLinks.Store(l.out.NodeId, &retryLink{l.accessCall, conflict})
+		return nil
+	})
 }
 
 // Readlink implements fuse.RawFileSystem.

@@ -38,7 +38,7 @@ const (
 
 func (fs *fileSystem) newAccessTable() *accesslock.Table {
 	return accesslock.NewTable(accesslock.Config{
-		Client: fs.client, Lockspace: fs.lockspace, QueryLocks: fs.queryLocks, ListProcesses: listProcesses,
+		Client: fs.client, Lockspace: fs.lockspace, QueryLocks: fs.queryLocks, QueryLocalLocks: fs.queryLocalLocks, ListProcesses: listProcesses,
 		MaxLockCount: min(max(fs.nodes.maxIdleCount/filesPerAccessLock, minAccessLockCount), maxAccessLockCount),
 	})
 }
@@ -67,9 +67,11 @@ type accessCall struct {
 	from   caller
 	access accesslock.Access
 	// names identify the request in a restart, and lockedNodes are locked by the kernel until the reply.
-	names         []entryName
-	lockedNodes   []*node
-	isNonblocking bool
+	names                   []entryName
+	lockedNodes             []*node
+	isNonblocking, isLookup bool
+	// walked is set by addNode.
+	walked walkedName
 	// hold is that of the running operation, unless the call is exempt.
 	hold *accesslock.Hold
 }
@@ -111,43 +113,6 @@ func (c *accessCall) addChangedName(parentID uint64, name string) *accessCall {
 	return c
 }
 
-// addNode adds a file or directory that the request uses. The request does not say by which of its links.
-func (c *accessCall) addNode(id uint64) *accessCall {
-	target, err := c.nodes.referenceNode(id)
-	if err != nil {
-		return c // The request fails in the same way.
-	}
-	defer c.nodes.dropReference(target)
-	var stat unix.Statx_t
-	var lastLookup lookupResult
-	// The kernel's permission check has made the source's cached attributes current.
-	hasLinks := !target.isDirectory() &&
-		unix.Statx(target.descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_NLINK, &stat) == nil && stat.Nlink > 1
-	if call := c.calls.findCall(c.from.threadID); hasLinks && call != nil {
-		lastLookup = call.getState().lastLookup
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	// No lookup has this name, so the kernel never holds a lock during the restart's first request.
-	c.names = append(c.names, entryName{parent: target})
-	if target.isDirectory() {
-		c.addDirectory(target)
-		return c
-	}
-	c.addFile(entryName{target.parent, target.name})
-	if c.access.Inode = target.inode; !hasLinks {
-		return c
-	}
-	c.access.Files = append(c.access.Files, accesslock.Entry{Inode: target.inode})
-	for _, cached := range target.names.entries {
-		c.addFile(entryName{c.nodes.byID[cached.parentID], cached.name})
-	}
-	if lastLookup.child == target {
-		c.addFile(lastLookup.entryName)
-	}
-	return c
-}
-
 // tryHold returns a *accesslock.ConflictError if the call must wait.
 func (c *accessCall) tryHold() (*accesslock.Hold, error) {
 	if hold := c.accessLocks.HoldCached(c.access); hold != nil {
@@ -173,6 +138,7 @@ func convertAccessError(ctx context.Context, err error) error {
 func (c *accessCall) waitAndHold(parent context.Context, from caller, conflict *accesslock.ConflictError) (*accesslock.Hold, error) {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
+	c.calls.getCall(from.threadID).releaseRetained() // The enforced lock may wait for those.
 	go func() {
 		select {
 		case <-from.interrupted:
@@ -210,35 +176,55 @@ func (c *accessCall) acquireHold() (*accesslock.Hold, error) {
 	if err := c.takeInterruption(); err != nil {
 		return nil, err
 	}
+	call := c.calls.getCall(c.from.threadID)
+	if hold := call.takeAccess(&c.access); hold != nil { // The walk has run under it.
+		return hold, nil
+	}
 	hold, err := c.tryHold()
 	conflict, isConflict := errors.AsType[*accesslock.ConflictError](err)
-	if !isConflict {
-		return hold, err
-	} else if c.isNonblocking {
+	switch {
+	case !isConflict:
+		return c.confirmWalk(hold, err, false)
+	case c.isNonblocking:
 		return nil, unix.EWOULDBLOCK
 	}
-	call := c.calls.getCall(c.from.threadID)
-	if !call.getState().canRestart(c.names...) {
+	canRestart := call.getState().canRestart(c.names...)
+	if canRestart && len(c.lockedNodes) > 0 {
+		if described, _ := readPathCall(c.from.threadID); !described.failsWhenStale {
+			return nil, c.restartAndWait(call, conflict)
+		}
+		canRestart = false
+	}
+	if !canRestart {
 		c.access.PassesWaiters = true
 		if hold, err = c.tryHold(); !errors.As(err, &conflict) {
-			return hold, err
+			return c.confirmWalk(hold, err, false)
 		}
 		if len(c.lockedNodes) > 0 {
 			call.finish()
 			return nil, unix.EBUSY
 		}
-		return c.waitAndHold(c.gate.getWaitContext(c.lifetime), c.from, conflict)
 	}
-	if len(c.lockedNodes) == 0 {
-		if hold, err = c.waitAndHold(c.gate.getWaitContext(c.lifetime), c.from, conflict); err != nil {
-			return nil, err
-		}
-		// The holder may have replaced the file or a directory, so the kernel must look the path up again.
-		call.finish()
-		call.retainUntilFinish(hold.Release, restartTimeout)
-		return nil, unix.ESTALE
+	if hold, err = c.waitAndHold(c.gate.getWaitContext(c.lifetime), c.from, conflict); err == nil && canRestart {
+		return nil, c.repeatWalk(hold) // The holder may have replaced any directory or symbolic link of the path.
 	}
-	return nil, c.restartAndWait(call, conflict)
+	return c.confirmWalk(hold, err, true)
+}
+
+// confirmWalk returns hold and err, unless the kernel must look the path up again. If it cannot, the call fails with ESTALE.
+func (c *accessCall) confirmWalk(hold *accesslock.Hold, err error, hasWaited bool) (*accesslock.Hold, error) {
+	if err == nil && c.isWalkOutdated(hold, hasWaited) {
+		return nil, c.repeatWalk(hold)
+	}
+	return hold, err
+}
+
+// repeatWalk returns the error with which the request must fail, so that the kernel repeats the call under hold.
+func (c *accessCall) repeatWalk(hold *accesslock.Hold) error {
+	call := c.calls.getCall(c.from.threadID)
+	call.finish()
+	call.retainAccess(c, hold, restartTimeout)
+	return unix.ESTALE
 }
 
 // restartAndWait returns the error with which the request must fail, so that the caller waits without the kernel's locks.
@@ -249,10 +235,10 @@ func (c *accessCall) restartAndWait(call *systemCall, conflict *accesslock.Confl
 			locked.names.restartDeadline.Store(int64(boottime.Now() + slowRestartTimeout))
 		}
 	}
-	return call.startRestart(restart{names: c.names, prepare: func(from caller) {
+	return call.startRestart(restart{names: c.names, isFromLookup: c.isLookup, prepare: func(from caller) {
 		hold, err := c.waitAndHold(c.lifetime, from, conflict)
 		if call.forgetRestartedRequest(); err == nil {
-			call.retainUntilFinish(hold.Release, restartTimeout)
+			call.retainAccess(c, hold, restartTimeout)
 			return
 		}
 		// The restarted walk may fail, and then repeats no request.
@@ -277,9 +263,12 @@ func (c *accessCall) run(handle *uint64, operation func() fuse.Status) fuse.Stat
 	}
 	c.hold = hold
 	status := operation()
-	if handle != nil && status.Ok() {
+	switch {
+	case handle != nil && status.Ok():
 		hold.KeepForHandle(*handle)
-	} else {
+	case status == fuse.Status(unix.ESTALE) && c.walked.target != nil: // The call has no second restart for a wait.
+		c.calls.getCall(c.from.threadID).retainAccess(c, hold, restartTimeout)
+	default:
 		hold.Release()
 	}
 	if call := c.calls.findCall(c.from.threadID); call != nil && status != fuse.Status(unix.ESTALE) && call.getState().wasStale {
@@ -329,6 +318,7 @@ func (e *enforcer) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse
 		return e.fileSystem.SetAttr(cancel, in, out)
 	}
 	call := e.newCall(cancel, &in.InHeader, true).addNode(in.NodeId)
+	call.access.IsTruncation = true
 	for _, name := range call.names {
 		call.lockedNodes = append(call.lockedNodes, name.parent)
 	}
@@ -390,6 +380,7 @@ func (e *enforcer) changeEntries(cancel <-chan struct{}, header *fuse.InHeader, 
 	}
 	return guarded.run(func() fuse.Status {
 		change := entryChange{fs: e.fileSystem, from: guarded.source.from, guarded: &guarded, header: header, flags: flags}
+		defer guarded.source.recordChangedNames(&change)
 		return change.resolveParents(names)
 	})
 }

@@ -1,6 +1,7 @@
 package lockfs
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/callerinfo"
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/scanorder"
 )
@@ -47,6 +49,8 @@ type restart struct {
 	hidesLast bool
 	// isGuessed is set if the call may instead be a rename of the last of names to any other.
 	isGuessed bool
+	// isFromLookup is set if the request was a lookup, until the kernel repeats that at once, as it does after a revalidation.
+	isFromLookup bool
 	// prepare, if set, runs before the next request of the thread, if the thread then holds no lock of the kernel.
 	prepare     func(from caller)
 	lookupCount int
@@ -58,7 +62,12 @@ type systemCall struct {
 	mutex sync.Mutex
 	// lookups has the last two distinct names, the latest first.
 	lookups [2]lookupResult
-	restart *restart
+	// lookupTime is the start of the latest.
+	lookupTime time.Time
+	restart    *restart
+	// staleTarget and retainedAccess are set by retainAccess.
+	staleTarget    *node
+	retainedAccess *retainedAccess
 	// staleTime is when the thread last got an ESTALE that restart does not describe.
 	staleTime time.Time
 	// remainingLookupCount counts down from maxWalkLookupCount after staleTime.
@@ -157,7 +166,11 @@ type callState struct {
 	// restart has no names unless the call may be restarting.
 	restart    restart
 	lastLookup lookupResult
+	lookupTime time.Time
 	wasStale   bool
+	// hasRetainedAccess says that the restarted walk has run under the access locks of the request for staleTarget.
+	hasRetainedAccess bool
+	staleTarget       *node
 }
 
 // wasStale needs the mutex.
@@ -168,7 +181,8 @@ func (c *systemCall) wasStale() bool {
 func (c *systemCall) getState() callState {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	state := callState{lastLookup: c.lookups[0], wasStale: c.wasStale()}
+	state := callState{lastLookup: c.lookups[0], lookupTime: c.lookupTime, wasStale: c.wasStale(), staleTarget: c.staleTarget}
+	state.hasRetainedAccess = c.retainedAccess != nil && c.retainedAccess.hold.Load() != nil
 	if c.restart != nil {
 		state.restart = *c.restart
 	}
@@ -245,6 +259,48 @@ func (c *systemCall) retainUntilFinish(release func(), timeout time.Duration) {
 	}
 }
 
+// retainedAccess is a hold that lasts through a restarted walk.
+type retainedAccess struct {
+	access accesslock.Access
+	// hold is nil once it is released or taken.
+	hold atomic.Pointer[accesslock.Hold]
+}
+
+// retainAccess keeps hold, which is for the present access of request, until finish or timeout.
+func (c *systemCall) retainAccess(request *accessCall, hold *accesslock.Hold, timeout time.Duration) {
+	retained := &retainedAccess{access: request.access}
+	retained.hold.Store(hold)
+	c.retainUntilFinish(func() {
+		if hold := retained.hold.Swap(nil); hold != nil {
+			hold.Release()
+		}
+	}, timeout)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.staleTarget, c.retainedAccess = cmp.Or(request.walked.target, c.staleTarget), retained
+}
+
+// takeAccess returns the hold of retainAccess if that is for access, and else nil.
+func (c *systemCall) takeAccess(access *accesslock.Access) *accesslock.Hold {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.retainedAccess == nil || !c.retainedAccess.access.HasSameLocks(access) {
+		return nil
+	}
+	return c.retainedAccess.hold.Swap(nil)
+}
+
+// startLookup precedes a lookup of name. It reports whether that repeats one whose ESTALE has not restarted the call yet.
+func (c *systemCall) startLookup(name entryName) (isRepeated bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lookupTime = time.Now()
+	if isRepeated = c.restart != nil && c.restart.isFromLookup && c.restart.prepare != nil && c.restart.isFirstName(name); isRepeated {
+		c.restart.isFromLookup = false
+	}
+	return isRepeated
+}
+
 // forgetRestartedRequest keeps only the fact of the restart, after which the call may send other requests than before.
 func (c *systemCall) forgetRestartedRequest() {
 	c.mutex.Lock()
@@ -259,7 +315,7 @@ func (c *systemCall) releaseRetained() {
 	for _, unpin := range c.unpinRetained {
 		unpin()
 	}
-	c.unpinRetained = nil
+	c.unpinRetained, c.retainedAccess = nil, nil
 }
 
 // finish follows the final request of a call.
@@ -267,7 +323,7 @@ func (c *systemCall) finish() {
 	c.releaseRetained()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.lookups, c.restart = [2]lookupResult{}, nil
+	c.lookups, c.restart, c.staleTarget = [2]lookupResult{}, nil, nil
 	c.staleTime, c.remainingLookupCount = time.Time{}, 0
 }
 
@@ -297,8 +353,8 @@ const legacyOpen, legacyCreat, i386Open, i386Creat, i386Openat = 2, 85, 5, 8, 29
 // i386Renames are the calls of 32-bit programs. No 64-bit call with one of these numbers has a path, except a rename.
 var i386Renames = []int{38, 302, 353}
 
-// legacyCreations are mkdir, link, symlink and mknod on x86-64.
-var legacyCreations = []int{83, 86, 88, 133}
+// legacyCreations are the other calls of x86-64 that add a name.
+var legacyCreations = []int{legacyMkdir, legacyLink, legacySymlink, legacyMknod}
 
 // mayCreateName is false if the thread, which waits for a reply, is known to be in a call that adds no name to a directory.
 func mayCreateName(threadID uint32) bool {

@@ -31,6 +31,13 @@ type Access struct {
 	Inode uint64
 	// PassesWaiters lets the call wait only for granted enforced locks.
 	PassesWaiters bool
+	// IsTruncation says that the call may belong to the thread's last open.
+	IsTruncation bool
+}
+
+// HasSameLocks reports whether a Hold for a also serves other.
+func (a *Access) HasSameLocks(other *Access) bool {
+	return a.IsWrite == other.IsWrite && a.Inode == other.Inode && slices.Equal(a.Files, other.Files) && slices.Equal(a.Directories, other.Directories)
 }
 
 func (a *Access) getKey(entry Entry) Key {
@@ -70,6 +77,8 @@ type Opener struct {
 	IsWrite  bool
 	// IsWithinJob is the result of Hold.IsWithinJob during the call.
 	IsWithinJob bool
+	// HasBorrowed says that the call has passed an enforced lock because its process had the file open.
+	HasBorrowed bool
 }
 
 // request is one attempt to get a Hold.
@@ -237,12 +246,14 @@ func (r *request) findOwnHandle(isSelected func(*Hold) bool) (handle uint64, isF
 }
 
 // borrowOpenLock reports whether the caller has its file open already. An enforced lock of another job then still waits for that.
+// A file that was opened so does not count, since those could overlap without end.
 func (r *request) borrowOpenLock() bool {
 	if r.hold.lender != nil || r.access.Inode == 0 {
 		return r.hold.lender != nil
 	}
 	handle, isFound := r.findOwnHandle(func(hold *Hold) bool {
-		return hold.opener.Inode == r.access.Inode && (hold.opener.IsWrite || !r.access.IsWrite)
+		return hold.opener.Inode == r.access.Inode && (hold.opener.IsWrite || !r.access.IsWrite) &&
+			(!hold.opener.HasBorrowed || r.access.IsTruncation && hold.opener.ThreadID == r.access.ThreadID)
 	})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -342,6 +353,12 @@ func (t *Table) WaitAndHold(ctx context.Context, access Access, conflict *Confli
 	}
 }
 
+// WasGrantedBefore reports whether the mount has had all locks of the call since start.
+func (h *Hold) WasGrantedBefore(start time.Time) bool {
+	isLater := func(cached *cachedLock) bool { return !cached.grantTime.Before(start) }
+	return !slices.ContainsFunc(h.directories, isLater) && !slices.ContainsFunc(h.files, isLater)
+}
+
 // endCall releases what the Hold needs only during its call.
 func (h *Hold) endCall() {
 	h.table.endUse(h.files...)
@@ -360,6 +377,7 @@ func (h *Hold) Release() {
 // KeepForHandle ends the call, and keeps the Hold's directories until [Table.ReleaseHandle].
 func (h *Hold) KeepForHandle(handle uint64) {
 	h.opener.IsWithinJob = h.opener.IsWithinJob || h.IsWithinJob()
+	h.opener.HasBorrowed = h.opener.HasBorrowed || h.lender != nil
 	h.endCall()
 	h.table.mutex.Lock()
 	defer h.table.mutex.Unlock()

@@ -39,7 +39,7 @@ func (t *Table) FindJobGuardIn(ctx context.Context, threadID uint32, inode uint6
 
 func (t *Table) findJobLock(ctx context.Context, threadID uint32, key Key) (found *JobLock, err error) {
 	r := request{Table: t, access: Access{ThreadID: threadID}}
-	dump, err := t.config.QueryLocks(ctx, t.getResource(key))
+	dump, err := t.config.QueryLocalLocks(ctx, t.getResource(key))
 	if holder, isOwn := r.findOwnGuard(dump, key); isOwn {
 		found = &JobLock{t.getResource(key), holder}
 	}

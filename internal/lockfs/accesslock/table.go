@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
@@ -41,6 +42,8 @@ type cachedLock struct {
 	key       Key
 	lock      *loftlock.Lock
 	userCount int
+	// grantTime follows the grant, and is constant.
+	grantTime time.Time
 	// jobPID, for nestedKind, has held the enforced lock at some time since this grant.
 	jobPID int32
 }
@@ -53,6 +56,8 @@ type Config struct {
 	MaxLockCount int
 	// QueryLocks is Client.GetLocks, repeated until the daemon can serve it.
 	QueryLocks func(context.Context, loftlock.Resource) (loftlock.LockDump, error)
+	// QueryLocalLocks is QueryLocks, repeated until the dump has the holders of this node.
+	QueryLocalLocks func(context.Context, loftlock.Resource) (loftlock.LockDump, error)
 	// ListProcesses returns the process of a thread, followed by its ancestors.
 	ListProcesses func(threadID uint32) []int32
 }
@@ -123,7 +128,7 @@ func (t *Table) removeLock(cached *cachedLock, unused []*loftlock.Lock) []*loftl
 func (t *Table) addLock(cached *cachedLock, lock *loftlock.Lock) {
 	t.mutex.Lock()
 	unused := t.removeLock(t.available[cached.key], nil)
-	cached.lock, t.available[cached.key] = lock, cached
+	cached.lock, cached.grantTime, t.available[cached.key] = lock, time.Now(), cached
 	if visitCount := 0; len(t.available) > t.config.MaxLockCount {
 		for _, candidate := range t.available { // The order is random.
 			if candidate.userCount == 0 {
