@@ -42,6 +42,7 @@ func TestRecipes(t *testing.T) {
 	t.Setenv("PATH", f.installRecipes()+":"+os.Getenv("PATH"))
 	runSubtests(t, f, map[string]func(*fixture){
 		"Publish": testPublishRecipe, "Archive": testArchiveRecipe, "FrameRange": testFrameRangeRecipe, "FarmJob": testFarmJobRecipe,
+		"FailedPublish": testFailedPublishKeepsOldVersion, "ArchiveArguments": testArchiveArguments,
 	})
 }
 
@@ -110,6 +111,27 @@ func testArchiveRecipe(f *fixture) {
 	f.waitForResults(archived)
 	locker.runLine(`[ "$(tar -xOf archive/sq01.tar | sort | xargs)" = "1 2" ]`)
 	locker.runLine("! stat archive/sq01")
+}
+
+// The script's mv is replaced by one that fails for the name $REFUSED, as it does for a locked link or another user's directory.
+func testFailedPublishKeepsOldVersion(f *fixture) {
+	publisher, directory := f.startJob(1), f.TempDir()
+	f.writeFile(directory+"/script", `for name; do shift; [ "${name##*/}" = "$REFUSED" ] && status=1 || set -- "$@" "$name"; done
+		[ $# = 2 ] || /bin/mv "$@"; exit ${status:-0}`)
+	publisher.runLine("{ echo '#!/bin/sh'; cat " + directory + "/script; } > " + directory + "/mv; chmod +x " + directory + "/mv")
+	publisher.runLine("mkdir failed; cd failed; mkdir old new; echo old | tee old/both old/removed; echo new | tee new/both new/added; cp -r old shot")
+	for _, name := range []string{"removed", "added"} {
+		publisher.runLine("! REFUSED=" + name + " PATH=" + directory + `:$PATH publish new shot && diff -r old shot && [ "$(ls -A | xargs)" = "new old shot" ]`)
+	}
+}
+
+func testArchiveArguments(f *fixture) {
+	archiver := f.startJob(1)
+	archiver.runLine("mkdir arguments; cd arguments; mkdir sq01 sq02; echo 1 > sq01/frame; echo 2 > sq02/frame; ln -s sq01 latest")
+	archiver.runLine(`archive latest/ sq01.tar && [ "$(tar -xOf sq01.tar)" = 1 ] && ! stat sq01`)
+	for _, tarFile := range []string{"sq02/sq02.tar", "sq01.tar", "."} {
+		archiver.runLine("! archive sq02 " + tarFile + ` && [ "$(ls -A sq02)" = frame ] && [ "$(tar -xOf sq01.tar)" = 1 ]`)
+	}
 }
 
 func testFrameRangeRecipe(f *fixture) {
