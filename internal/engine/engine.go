@@ -173,11 +173,11 @@ func (e *Engine) sweepIfDue() {
 
 // SetCapBytes changes the memory cap, or returns the reason for which that needs a restart.
 func (e *Engine) SetCapBytes(capBytes int64) error {
-	memory, linkCount := &e.node.Memory, len(e.node.View.Members)
+	memory, serverCount := &e.node.Memory, len(e.node.View.Members)
+	minBytes := max(MinCapBytes, placement.ComputeMinWorkerCap(serverCount))
 	if !e.node.IsWorker {
-		linkCount += e.node.View.Workers.Len()
+		minBytes = max(MinCapBytes, placement.ComputeMinCap(serverCount+e.node.View.Workers.Len()))
 	}
-	minBytes := max(MinCapBytes, placement.ComputeMinCap(linkCount))
 	maxBytes := min(node.MaxCapGrowth*e.firstCapBytes, MaxCapBytes)
 	if capBytes < minBytes || capBytes > maxBytes {
 		return fmt.Errorf("a memory cap of %d bytes is outside %d to %d, the range of the running node",

@@ -2,12 +2,14 @@ package membership
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/quorumfile"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
@@ -106,6 +108,8 @@ type RecoverConfig struct {
 	ShardCount  int
 	// MinEpoch is an epoch that the new one must exceed, if the operator knows one.
 	MinEpoch uint32
+	// QuorumFile is the path of the quorum file, or empty.
+	QuorumFile string
 }
 
 // NewRecoveredState returns the disk contents with which config.Self starts a
@@ -140,7 +144,7 @@ func NewRecoveredState(stored *store.State, config RecoverConfig, wallTime time.
 		VoterCount: cmp.Or(config.VoterCount, 3), GroupDigits: config.GroupDigits, ShardCount: config.ShardCount,
 	}, epoch, epoch)
 	if err == nil {
-		recovered.EpochOffset = offset
+		recovered.EpochOffset, recovered.RecoveredNode = offset, config.Self.Node
 	}
 	return recovered, err
 }
@@ -168,7 +172,7 @@ func (m *Machine) repeatRecovery(message *Message) bool {
 		return false
 	}
 	m.logger.Warn("raised the recovered epoch above that of an earlier recovery", "epoch", recovered.Epoch)
-	m.adoptGeneration(recovered.Generation, recovered.EpochOffset)
+	m.adoptGeneration(recovered.Generation, recovered.RecoveredNode, recovered.EpochOffset)
 	m.raiseSavedEpoch(recovered.Epoch)
 	m.idleLog, m.provenance = recovered.Log, recovered.Provenance
 	m.startCatchUp(recovered.Log.State.Voters[0], nil)
@@ -182,12 +186,44 @@ func (m *Machine) repeatRecovery(message *Message) bool {
 func Recover(dataDirectory string, config RecoverConfig) (epoch uint32, err error) {
 	err = replaceStoredState(dataDirectory, func(stored *store.State, _ bool) (*store.State, error) {
 		recovered, err := NewRecoveredState(stored, config, time.Now())
+		if err == nil && config.QuorumFile != "" {
+			recovered, err = recordRecovery(recovered, config)
+		}
 		if err == nil {
 			epoch = recovered.Epoch
 		}
 		return recovered, err
 	})
 	return epoch, err
+}
+
+// recordRecovery writes the generation of recovered to the quorum file, where the earlier voters find it. If the file
+// has that generation or a later one, it uses and returns the state of a recovery above that.
+func recordRecovery(recovered *store.State, config RecoverConfig) (*store.State, error) {
+	file := quorumfile.New(config.QuorumFile, DefaultFailureTimeout, false)
+	records, err := file.ReadRecords(context.Background(), []uint32{quorumfile.GenerationNode, 1, 2, 3, 4, 5, config.Self.Node})
+	if err != nil {
+		return nil, err
+	}
+	for _, record := range records {
+		if record.KeyID == recovered.ClusterID { // The disk was empty, and the key has been rotated.
+			recovered.ClusterID = record.ClusterID
+		}
+	}
+	for _, record := range records {
+		if record.Serial != 0 && record.ClusterID != recovered.ClusterID {
+			return nil, fmt.Errorf("quorum_file %q has the records of another cluster or cluster key: "+
+				"correct the path or, if the file is this cluster's, replace it with an empty one", config.QuorumFile)
+		}
+	}
+	if latest := records[quorumfile.GenerationNode].Generation; latest >= recovered.Generation {
+		config.MinEpoch = latest + 1
+		if recovered, err = NewRecoveredState(recovered, config, time.Now()); err != nil {
+			return nil, err
+		}
+	}
+	record := quorumfile.Record{ClusterID: recovered.ClusterID, Generation: recovered.Generation, Epoch: recovered.Epoch}
+	return recovered, file.WriteGeneration(context.Background(), record)
 }
 
 // replaceStoredState saves the result of replace, which gets nil for an empty or damaged disk.

@@ -232,3 +232,26 @@ func TestMovedOnlyVoterResumesAfterAStopOrAnAcknowledgement(t *testing.T) {
 		})
 	}
 }
+
+// The clone's disk no longer shows the reboot, as after a restart of its daemon or a join under another number.
+func TestCloneWithoutARecordOfItsBootGetsItsOriginalFenced(t *testing.T) {
+	for _, productUUID := range []string{"", "clone"} {
+		runSeeds(t, simOptions{nodeCount: 5, workerCount: 1, voterCount: 3, allowsSuccession: true}, func(s *simulator) {
+			original := s.hosts[s.seed%5].process
+			s.failingAgents[original.host.node], original.host.productUUID = productUUID != "", productUUID
+			clone := s.takeOverAddress(original.host, original).machine
+			clone.config.HasRebooted, clone.memberHost = false, clone.config.Host
+			clone.config.ListReplaceableIncarnations = clone.config.ListStoppedIncarnations
+			if productUUID != "" {
+				if s.runFor(time.Minute); original.isReleased {
+					s.failf("the clone has replaced its original")
+				}
+				clear(s.failingAgents)
+			}
+			s.requireReleaseInTime(original)
+			if original.isAdopted || original.hasClients {
+				s.failf("the original was not fenced")
+			}
+		})
+	}
+}

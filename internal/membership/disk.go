@@ -59,7 +59,7 @@ func (m *Machine) startWrite() {
 		return
 	}
 	stored := &store.State{
-		ClusterID: m.clusterID, Node: m.config.Node, Generation: m.generation, EpochOffset: m.epochOffset,
+		ClusterID: m.clusterID, Node: m.config.Node, Generation: m.generation, RecoveredNode: m.recoveredNode, EpochOffset: m.epochOffset,
 		Epoch: m.member.savedEpoch, Voters: m.member.voterHints, RetiredVersion: m.retiredVersion,
 		Witness: m.witness, Log: m.exportLog(), Provenance: m.provenance, Claims: m.claims, DiskID: m.diskID,
 		ClaimedTerm: m.claimedTerm, RestoredEpoch: m.restoredEpoch, Host: m.memberHost,

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/quorumfile"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
@@ -163,8 +164,15 @@ func (s *simulator) recoverCluster(host *simHost) {
 	s.powerOffAll()
 	s.runFor(time.Second)
 	config := RecoverConfig{ClusterID: s.keyClusterID, Self: replicated.Peer{Node: host.node, Address: host.address}, VoterCount: s.voterCount, ShardCount: 64}
+	latest := s.quorumFile.records[quorumfile.GenerationNode]
+	config.MinEpoch = latest.Generation + 1
 	recovered, err := NewRecoveredState(host.disk.state.Load(), config, s.getWallTime())
 	s.requireSuccess(err)
+	if s.quorumFile.records != nil {
+		record := quorumfile.Record{ClusterID: recovered.ClusterID, Generation: recovered.Generation, Epoch: recovered.Epoch}
+		s.quorumFile.records[quorumfile.GenerationNode], err = record.RaiseGeneration(latest)
+		s.requireSuccess(err)
+	}
 	s.writeDisk(host, recovered)
 	s.checks.startGeneration()
 }

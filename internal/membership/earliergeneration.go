@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,9 +11,18 @@ import (
 // No voter of the new generation would fence their members. So these members keep their generation for as long as the
 // new one has no coordinator, and the recovered voter waits until they have stopped.
 
-// refuseGeneration reports whether this member ignores the later generation of message.
+// compareGeneration returns a positive number if the generation of message is later than this node's, and a negative one
+// if it is earlier. Of two recoveries with equal generations, that of the lower node counts as later.
+func (m *Machine) compareGeneration(message *Message) int {
+	if message.Generation != m.generation || message.RecoveredNode == 0 || m.recoveredNode == 0 {
+		return cmp.Compare(message.Generation, m.generation)
+	}
+	return cmp.Compare(m.recoveredNode, message.RecoveredNode)
+}
+
+// refuseGeneration reports whether this member or witness ignores the later generation of message.
 func (m *Machine) refuseGeneration(message *Message) (isRefused bool) {
-	if message.Generation <= m.generation || !m.HasJoined() || message.provesService() ||
+	if m.compareGeneration(message) <= 0 || !m.HasJoined() && m.now >= m.witnessDeadline || message.provesService() ||
 		!slices.Contains([]string{"", m.clusterID, m.config.ClusterID}, message.ClusterID) {
 		return false
 	}
@@ -24,7 +34,7 @@ func (m *Machine) refuseGeneration(message *Message) (isRefused bool) {
 
 // noteEarlierGeneration records whether the sender of message is a member of an earlier generation.
 func (c *catchUp) noteEarlierGeneration(message *Message) {
-	if message.Generation >= c.generation {
+	if c.compareGeneration(message) >= 0 {
 		delete(c.earlierMemberTimes, message.From.Node)
 	} else if message.WitnessReport != nil || message.Renewal != nil && message.Renewal.LeaseLeft > 0 {
 		c.earlierMemberTimes[message.From.Node] = c.now

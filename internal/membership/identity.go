@@ -19,8 +19,8 @@ func (m *Machine) acceptCluster(message *Message) bool {
 		return true
 	case m.clusterID == "":
 	case !m.hasClusterState() && message.provesCluster():
-		m.adoptGeneration(0, 0) // The first ID that it met was that of a left-over data directory.
-	case message.ClusterID == m.config.ClusterID && message.Generation > m.generation:
+		m.adoptGeneration(0, 0, 0) // The first ID that it met was that of a left-over data directory.
+	case message.ClusterID == m.config.ClusterID && m.compareGeneration(message) > 0:
 		// Recover ran on an empty disk after a key change, and named the cluster after the present key.
 	default:
 		m.clusterMismatch = fmt.Sprintf("the data directory of node %d belongs to cluster %q, and this node's to %q: "+

@@ -60,6 +60,7 @@ func (c *coordinator) handleJoin(message *Message) {
 	}
 	c.joins[node] = join
 	if member != nil {
+		join.checkHost(member)
 		c.verifyAddress(member, join)
 		c.examinePredecessor(member, join)
 	}
@@ -111,8 +112,8 @@ func (c *coordinator) findJoinWaitCondition(s *replicated.State, node uint32) st
 // findCapWaitCondition names a node whose cap would not hold its links once node has joined s, or returns "".
 // A server has links to all members, and a worker only to the servers.
 func (c *coordinator) findCapWaitCondition(s *replicated.State, node uint32) string {
-	describeDeficit := func(node uint32, capBytes int64, memberCount int) string {
-		if minBytes := placement.ComputeMinCap(memberCount); capBytes < minBytes {
+	describeDeficit := func(node uint32, capBytes, minBytes int64, memberCount int) string {
+		if capBytes < minBytes {
 			return fmt.Sprintf("a cluster of %d members needs a memory_cap of at least %v, and node %d has %v",
 				memberCount, bytesize.Size(minBytes), node, bytesize.Size(capBytes))
 		}
@@ -120,7 +121,7 @@ func (c *coordinator) findCapWaitCondition(s *replicated.State, node uint32) str
 	}
 	smallestNode, smallestBytes := node, c.joins[node].Join.CapBytes
 	if c.joins[node].Role == view.RoleWorker {
-		if deficit := describeDeficit(node, smallestBytes, len(s.Members)+1); deficit != "" {
+		if deficit := describeDeficit(node, smallestBytes, placement.ComputeMinWorkerCap(len(s.Members)+1), len(s.Members)+1); deficit != "" {
 			return deficit
 		}
 		smallestBytes = math.MaxInt64
@@ -134,7 +135,7 @@ func (c *coordinator) findCapWaitCondition(s *replicated.State, node uint32) str
 	if s.FindNode(node) == nil { // A successor takes over the links of its predecessor.
 		memberCount++
 	}
-	return describeDeficit(smallestNode, smallestBytes, memberCount)
+	return describeDeficit(smallestNode, smallestBytes, placement.ComputeMinCap(memberCount), memberCount)
 }
 
 func (c *coordinator) isExpired(join *pendingJoin) bool {
@@ -238,7 +239,7 @@ func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
 			Address: join.From.Address, CapBytes: join.Join.CapBytes, Role: join.Role, Rack: join.Join.Rack, Site: join.Join.Site,
 		},
 		FailureTimeout: join.Join.FailureTimeout, JoinVersion: d.Version, Fence: &join.Join.Fence,
-		Release: join.Join.Release, KeyIDs: join.Join.KeyIDs,
+		Release: join.Join.Release, KeyIDs: join.Join.KeyIDs, Host: join.Join.Host,
 		IsReplaceable: join.Join.IsReplaceable, QuickRestartCount: c.countQuickRestarts(join.From.Node),
 	})
 }

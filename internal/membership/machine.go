@@ -108,6 +108,10 @@ type Machine struct {
 	termLimits     map[uint32]termLimit
 	// ownAddresses has the advertised address and the seeds that have led to this node.
 	ownAddresses map[string]bool
+	// recoveredNode is store.State.RecoveredNode.
+	recoveredNode uint32
+	// Until witnessDeadline, a coordinator may serve because this node has witnessed its admission.
+	witnessDeadline time.Duration
 	// isAddressVerified is set by an address check. hasOriginalDisk says that the disk at the start was no copy.
 	isAddressVerified, hasOriginalDisk bool
 	// witnessedVersion is the latest version whose loss from this voter's disk would be detected.
@@ -163,7 +167,7 @@ func NewMachine(config Config, stored *store.State, seed uint64, now time.Durati
 		random: rand.New(rand.NewPCG(seed, config.Incarnation)), now: now, runDeadline: now,
 		clusterID: stored.ClusterID, provenance: stored.Provenance,
 		hasOriginalDisk: stored.Provenance >= store.ProvenanceClosed,
-		generation:      stored.Generation, epochOffset: stored.EpochOffset,
+		generation:      stored.Generation, recoveredNode: stored.RecoveredNode, epochOffset: stored.EpochOffset,
 		idleLog: stored.Log, retiredVersion: stored.RetiredVersion,
 		claims: stored.Claims, diskID: stored.DiskID, voterDaemons: map[uint32]voterDaemon{},
 		restoredEpoch: stored.RestoredEpoch, memberHost: stored.Host, witnessedSuccessors: map[uint32]uint64{},
@@ -319,8 +323,8 @@ func (m *Machine) dispatch(message *Message) {
 	if m.refuseGeneration(message) || !m.acceptCluster(message) {
 		return
 	}
-	if message.Generation > m.generation && !m.repeatRecovery(message) {
-		m.adoptGeneration(message.Generation, message.EpochOffset)
+	if m.compareGeneration(message) > 0 && !m.repeatRecovery(message) {
+		m.adoptGeneration(message.Generation, message.RecoveredNode, message.EpochOffset)
 	}
 	if message.From.Node != m.config.Node {
 		if message.Role == view.RoleServer {
@@ -332,11 +336,11 @@ func (m *Machine) dispatch(message *Message) {
 		if m.catchUp != nil {
 			m.catchUp.noteEarlierGeneration(message)
 		}
-		if m.catchUp != nil && message.Generation == m.generation {
+		if m.catchUp != nil && m.compareGeneration(message) == 0 {
 			m.catchUp.noteMemberMessage(message)
 		}
 	}
-	if message.Generation == m.generation {
+	if m.compareGeneration(message) == 0 {
 		m.raiseRestoredEpoch(message.RestoredEpoch)
 	}
 	if message.NeedsAddressCheck {
@@ -345,7 +349,7 @@ func (m *Machine) dispatch(message *Message) {
 	switch {
 	case message.AddressCheck != nil:
 		m.handleAddressCheck()
-	case message.Generation < m.generation:
+	case m.compareGeneration(message) < 0:
 		m.member.sendRedirect(message)
 	case message.Raft != nil:
 		m.handleRaftMessage(message)
@@ -407,9 +411,9 @@ func (m *Machine) handleRaftMessage(message *Message) {
 }
 
 // adoptGeneration discards everything from before a recovery of the cluster, except the saved epoch.
-func (m *Machine) adoptGeneration(generation, epochOffset uint32) {
+func (m *Machine) adoptGeneration(generation, recoveredNode, epochOffset uint32) {
 	m.stopCoordinator()
-	m.epochOffset = epochOffset
+	m.recoveredNode, m.epochOffset, m.witnessDeadline = recoveredNode, epochOffset, 0
 	m.generation, m.replica, m.catchUp, m.idleLog, m.retiredVersion = generation, nil, nil, nil, 0
 	m.witness, m.resumption, m.quorumRecord.staleLog = store.WitnessRecord{}, resumption{}, nil
 	m.probing = probing{prober: detector.NewProber(m.config.FailureTimeout)}
@@ -430,6 +434,7 @@ func (m *Machine) getPeer() replicated.Peer {
 
 func (m *Machine) send(message *Message) {
 	message.ClusterID, message.EpochOffset, message.RestoredEpoch = m.clusterID, m.epochOffset, m.restoredEpoch
+	message.RecoveredNode = m.recoveredNode
 	message.Generation, message.From, message.Incarnation, message.Role = m.generation, m.getPeer(), m.config.Incarnation, m.config.Role
 	switch {
 	case message.To.Address == "" || message.To.Address == m.config.Address && message.RequiresDial:

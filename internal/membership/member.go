@@ -162,7 +162,7 @@ func (m *member) newJoinRequest() *joinRequest {
 	pids, _ := m.config.ListSurvivingClients()
 	join.RemovalEpoch, join.HasSurvivingClients = m.removalEpoch, len(pids) > 0
 	join.HasRebooted, join.IsAddressVerified = m.config.HasRebooted || m.memberHost.IsOtherBoot(m.config.Host), m.isAddressVerified
-	join.IsVirtual = m.config.Host.IsVirtual
+	join.IsVirtual, join.Host = m.config.Host.IsVirtual, m.config.Host.GetID()
 	m.offerSuccession(join)
 	if m.isDuplicate || m.memberHost.IsOtherMachine(m.config.Host) {
 		join.Stopped = nil

@@ -20,11 +20,12 @@ type Message struct {
 	ClusterID string `json:"cluster_id,omitempty"`
 	// Generation rises when Recover replaces the voters' state. Nodes of
 	// different generations do not cooperate.
-	Generation  uint32          `json:"generation"`
-	EpochOffset uint32          `json:"epoch_offset,omitempty"`
-	From        replicated.Peer `json:"from"`
-	Incarnation uint64          `json:"incarnation"`
-	Role        view.Role       `json:"role,omitempty"`
+	Generation    uint32          `json:"generation"`
+	RecoveredNode uint32          `json:"recovered_node,omitempty"`
+	EpochOffset   uint32          `json:"epoch_offset,omitempty"`
+	From          replicated.Peer `json:"from"`
+	Incarnation   uint64          `json:"incarnation"`
+	Role          view.Role       `json:"role,omitempty"`
 	// RestoredEpoch is the sender's store.State.RestoredEpoch.
 	RestoredEpoch uint32 `json:"restored_epoch,omitempty"`
 	// To.Address routes the message. A nonzero To.Node or ToIncarnation must match the receiver.
@@ -160,6 +161,8 @@ type joinRequest struct {
 	IsAddressVerified bool `json:"address_verified,omitempty"`
 	// HasRebooted says that the node's last member ran under another boot ID.
 	HasRebooted bool `json:"rebooted,omitempty"`
+	// Host identifies the sender's boot and hardware.
+	Host replicated.HostID `json:"host,omitzero"`
 	// IsVirtual says that a clone of the sender's machine can have its hardware IDs.
 	IsVirtual bool `json:"virtual,omitempty"`
 	// IsReplaceable says that Config.ListReplaceableIncarnations is set, and Replaceable is its result.

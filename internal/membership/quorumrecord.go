@@ -30,6 +30,8 @@ type quorumRecord struct {
 
 	// wasDiskCurrent says that the record has vouched for that log.
 	wasDiskCurrent bool
+	// isRecovered says that the file had a later generation than this node at the last read.
+	isRecovered bool
 
 	isRead, isReading bool
 	readError         error
@@ -77,7 +79,7 @@ func (m *Machine) superviseQuorumRecord() {
 	case m.now < q.retryTime:
 		m.wakeAt(q.retryTime)
 	default:
-		q.isReading, m.output.QuorumReads = true, []uint32{m.config.Node}
+		q.isReading, m.output.QuorumReads = true, []uint32{quorumfile.GenerationNode, m.config.Node}
 		for _, peer := range m.member.voterHints {
 			if !slices.Contains(m.output.QuorumReads, peer.Node) {
 				m.output.QuorumReads = append(m.output.QuorumReads, peer.Node)
@@ -93,9 +95,10 @@ func (c *catchUp) awaitsWrite() bool {
 
 // FinishQuorumRead reports the result of Output.QuorumReads. A failed read is retried.
 func (m *Machine) FinishQuorumRead(records map[uint32]quorumfile.Record, err error) {
-	q, maxEpoch := &m.quorumRecord, uint32(0)
+	q, maxEpoch, maxGeneration := &m.quorumRecord, uint32(0), uint32(0)
 	for _, record := range records {
-		if maxEpoch = max(maxEpoch, record.Epoch); record.Serial != 0 && record.ClusterID != m.clusterID {
+		maxEpoch, maxGeneration = max(maxEpoch, record.Epoch), max(maxGeneration, record.Generation)
+		if record.Serial != 0 && record.ClusterID != m.clusterID {
 			err = errors.New("quorum_file belongs to another cluster: give each cluster a file of its own")
 		}
 	}
@@ -112,6 +115,9 @@ func (m *Machine) FinishQuorumRead(records map[uint32]quorumfile.Record, err err
 	}
 	own := records[m.config.Node]
 	verdict := q.marks.Compare(m.generation, own)
+	if q.isRecovered = maxGeneration > m.generation; q.isRecovered {
+		verdict = quorumfile.VerdictStale
+	}
 	if q.confirmed = own.Mark; verdict != quorumfile.VerdictCurrent {
 		m.raiseSavedEpoch(maxEpoch)
 	}
@@ -149,6 +155,9 @@ func (m *Machine) prepareQuorumUpdate(stored *store.State) bool {
 		record := quorumfile.Record{
 			Mark: q.marks.Written, ClusterID: m.clusterID, Generation: m.generation, Epoch: stored.Epoch,
 		}
+		if m.config.ClusterID != m.clusterID {
+			record.KeyID = m.config.ClusterID
+		}
 		headers, err := stored.Log.ListHeaders()
 		requireSuccess(err) // The log was validated when it was decoded.
 		for _, h := range headers {
@@ -173,6 +182,8 @@ func (m *Machine) FinishQuorumUpdate(err error) {
 // findQuorumFileWaitCondition returns why the quorum file keeps this node from voting, or "".
 func (m *Machine) findQuorumFileWaitCondition() string {
 	switch q := &m.quorumRecord; {
+	case q.staleLog != nil && q.isRecovered:
+		return "quorum_file shows that `loftlock recover` has replaced the cluster of this voter's disk, so it waits to join the new one"
 	case q.staleLog != nil && m.catchUp == nil:
 		return "quorum_file shows that this voter's disk is older than its last vote, so it needs the other voters" + RecoveryHint
 	case !m.config.HasQuorumFile || q.isRead || m.catchUp == nil:

@@ -48,14 +48,15 @@ func (s *simulator) accessQuorumFile(p *simProcess, output *Output) {
 	}
 	if update := output.QuorumUpdate; update != nil {
 		access(func(err error) {
-			conflict := update.Check(file.records[update.Node])
+			latest, conflict := update.Record.RaiseGeneration(file.records[quorumfile.GenerationNode])
+			conflict = errors.Join(conflict, update.Check(file.records[update.Node]))
 			// A write that has failed, or whose daemon has ended, may still take effect.
 			if conflict == nil && (err == nil && p.host.process == p || p.host.process == nil && s.drawChance(0.5) ||
 				p.host.process == p && s.drawChance(0.5)) {
 				if file.records == nil {
 					file.records = map[uint32]quorumfile.Record{}
 				}
-				file.records[update.Node] = update.Record
+				file.records[quorumfile.GenerationNode], file.records[update.Node] = latest, update.Record
 			}
 			s.step(p, func(m *Machine) { m.FinishQuorumUpdate(errors.Join(err, conflict)) })
 		})

@@ -15,6 +15,21 @@ import (
 // addressProbeID is the ID of the probe that shows who listens at an address. No member has it.
 const addressProbeID = 0
 
+// checkHost drops the evidence that the host of member contradicts. The joiner has it from its disk, which can be copied.
+func (j *pendingJoin) checkHost(member *replicated.Record) {
+	differs := func(first, second uint64) bool { return first != 0 && second != 0 && first != second }
+	hasEvidence := slices.Contains(j.Join.Stopped, member.Incarnation) || slices.Contains(j.Join.Replaceable, member.Incarnation)
+	if !hasEvidence || !differs(member.Host.Boot, j.Join.Host.Boot) {
+		return
+	}
+	j.Message = new(*j.Message)
+	j.Join = new(*j.Join)
+	j.Join.HasRebooted, j.Join.Replaceable = true, nil
+	if differs(member.Host.Product, j.Join.Host.Product) {
+		j.Join.Stopped = nil
+	}
+}
+
 // hasTakenAddress reports whether the sender of join has replaced member at that member's address,
 // at another port of its host, or after a restart of the whole cluster.
 func (c *coordinator) hasTakenAddress(member *replicated.Record, join *pendingJoin) bool {

@@ -53,6 +53,9 @@ func (m *Machine) handleWitnessQuery(message *Message) {
 		m.disk.requestWrite()
 	}
 	m.raiseSavedEpoch(query.Epoch)
+	if isFromCoordinator := query.Record.Position.Term != 0 && query.Record.ReservedTerm == 0; isFromCoordinator {
+		m.witnessDeadline = m.now + m.config.FailureTimeout
+	}
 	if query.Record.ReservedTerm > m.termLimits[message.From.Node].term {
 		m.termLimits[message.From.Node] = termLimit{incarnation: message.Incarnation, term: query.Record.ReservedTerm}
 	}

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/quorumfile"
 )
 
 func checkError(t *testing.T, err error) {
@@ -161,4 +163,50 @@ func TestAddReusesNoNumberWithoutTheNodesDirectories(t *testing.T) {
 	if _, err := Add(directory, []string{"last"}); err == nil || !strings.Contains(err.Error(), "set `node` in") {
 		t.Errorf("Add = %v, expected an error that asks for the highest number", err)
 	}
+}
+
+func TestRecoverRecordsItsGenerationInTheQuorumFile(t *testing.T) {
+	template := newTemplate()
+	template.QuorumFile = filepath.Join(t.TempDir(), "quorum")
+	nodes, err := Create(t.TempDir(), []string{"a", "b", "c"}, Options{Template: template})
+	checkError(t, err)
+	otherNodes, err := Create(t.TempDir(), []string{"a"}, Options{Template: template})
+	checkError(t, err)
+	expectError := func(node Node, expected string) {
+		t.Helper()
+		if _, err := Recover(loadConfig(t, node), RecoverOptions{VoterCount: 3}); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Fatalf("Recover = %v, expected an error with %q", err, expected)
+		}
+	}
+	expectError(nodes[0], "does not exist")
+	checkError(t, os.WriteFile(template.QuorumFile, nil, 0o600))
+	file := quorumfile.New(template.QuorumFile, time.Minute, false)
+	var previousEpoch uint32
+	for _, node := range nodes {
+		epoch, err := Recover(loadConfig(t, node), RecoverOptions{VoterCount: 3})
+		checkError(t, err)
+		records, err := file.ReadRecords(t.Context(), []uint32{quorumfile.GenerationNode})
+		checkError(t, err)
+		if generation := records[quorumfile.GenerationNode].Generation; generation != epoch || epoch <= previousEpoch {
+			t.Fatalf("the file has generation %d after recoveries at epochs %d and %d", generation, previousEpoch, epoch)
+		}
+		update := quorumfile.Update{Node: 1, Record: quorumfile.Record{Generation: previousEpoch}}
+		if err := file.WriteRecord(t.Context(), update); !errors.Is(err, quorumfile.ErrRecovered) {
+			t.Fatalf("the write of an earlier generation returned %v", err)
+		}
+		previousEpoch = epoch
+	}
+	expectError(otherNodes[0], "another cluster")
+
+	// The other key now stands for the result of a rotation.
+	records, err := file.ReadRecords(t.Context(), []uint32{quorumfile.GenerationNode})
+	checkError(t, err)
+	key, err := config.ReadKey(loadConfig(t, otherNodes[0]).KeyFile)
+	checkError(t, err)
+	update := quorumfile.Update{Node: 2, Record: records[quorumfile.GenerationNode]}
+	update.Record.KeyID = key.GetClusterID()
+	checkError(t, file.WriteRecord(t.Context(), update))
+	checkError(t, os.RemoveAll(filepath.Join(otherNodes[0].Directory, DataDirectoryName)))
+	_, err = Recover(loadConfig(t, otherNodes[0]), RecoverOptions{VoterCount: 3})
+	checkError(t, err)
 }

@@ -40,5 +40,6 @@ func Recover(settings *config.Config, options RecoverOptions) (epoch uint32, err
 		VoterCount:  options.VoterCount,
 		GroupDigits: options.GroupDigits,
 		MinEpoch:    options.MinEpoch,
+		QuorumFile:  settings.QuorumFile,
 	})
 }

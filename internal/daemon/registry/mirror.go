@@ -50,6 +50,7 @@ func (r *Registry) OpenMirror(socketPath string, handleRestore func() error) err
 func (h *history) mergeHistory(newer history) (hasChanged bool) {
 	incarnations, clients := subtractSlice(newer.predecessors, h.predecessors), subtractSlice(newer.inherited, h.inherited)
 	h.predecessors, h.unproven = slices.Concat(incarnations, h.predecessors), subtractSlice(h.unproven, incarnations)
+	h.beforeReboot = slices.Concat(subtractSlice(newer.beforeReboot, h.beforeReboot), h.beforeReboot)
 	h.inherited = slices.Concat(h.inherited, clients)
 	return len(incarnations)+len(clients) > 0
 }

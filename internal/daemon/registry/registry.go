@@ -49,7 +49,8 @@ type header struct {
 	// UnprovenCount is the number of last used entries of Incarnations whose clients may be missing from the file.
 	UnprovenCount uint32
 	// Incarnations lists, newest first, the incarnations that have run on this machine. The clients
-	// of each are either recorded in the file or gone. Unused entries are zero.
+	// of each are either recorded in the file or gone. Unused entries are zero, and so is
+	// one before the proven incarnations of earlier boots.
 	Incarnations [maxIncarnationCount]uint64
 }
 
@@ -84,6 +85,8 @@ type history struct {
 	// Each running client of predecessors is in inherited. For unproven, which come from a copy or from
 	// another PID namespace, only a reboot shows that. Both are ordered from the newest to the oldest.
 	predecessors, unproven []uint64
+	// beforeReboot has those of predecessors that ran in an earlier boot, which may be that of another machine.
+	beforeReboot []uint64
 	// inherited is ordered from the oldest incarnation to the newest.
 	inherited []Session
 	// hasRebooted says that even the newest of predecessors ran in an earlier boot.
@@ -115,14 +118,16 @@ func readHistory(path string, current host) (result history, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errUnknownFormat) {
 		return result, err
 	}
+	thisBootCount := slices.Index(append(previous.Incarnations[:], 0), 0)
 	incarnations := slices.DeleteFunc(previous.Incarnations[:], func(entry uint64) bool { return entry == 0 })
 	switch {
 	case previous.Host.MachineID != current.MachineID:
 	case previous.Host.BootID != current.BootID:
-		result.predecessors, result.hasRebooted = incarnations, true
+		result.predecessors, result.beforeReboot, result.hasRebooted = incarnations, incarnations, true
 	case previous.Host == current && isOriginal(path, fileStamp{previous.Inode, previous.WriteTime}):
 		provenCount := max(0, len(incarnations)-int(previous.UnprovenCount))
 		result.predecessors, result.unproven = incarnations[:provenCount], incarnations[provenCount:]
+		result.beforeReboot = result.predecessors[min(thisBootCount, provenCount):]
 	default:
 		result.unproven = incarnations
 	}
@@ -155,7 +160,7 @@ func (r *Registry) writeFile() error {
 	next := header{Version: formatVersion, Host: r.host, InheritedCount: uint32(len(r.inherited))}
 	next.Daemon, _ = IdentifyProcess(int32(os.Getpid()))
 	next.Incarnations[0] = r.incarnation
-	provenCount := 1 + copy(next.Incarnations[1:], r.predecessors)
+	provenCount := 1 + copy(next.Incarnations[1:], slices.Concat(subtractSlice(r.predecessors, r.beforeReboot), []uint64{0}, r.beforeReboot))
 	next.UnprovenCount = uint32(copy(next.Incarnations[provenCount:], r.unproven))
 	file, err := replaceFile(r.path, &next, r.slots)
 	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {

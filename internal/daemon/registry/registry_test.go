@@ -139,3 +139,17 @@ func changeHeader(t *testing.T, directory string, registry *Registry, change fun
 		t.Fatal(err)
 	}
 }
+
+func TestIncarnationOfAnEarlierBootIsNeverReplaceable(t *testing.T) {
+	directory := t.TempDir()
+	changeHeader(t, directory, openRegistry(t, directory, 10), func(h *header) { h.Host.BootID[0]++ })
+	var expected []uint64
+	for _, incarnation := range []uint64{20, 30, 40} {
+		registry := openRegistry(t, directory, incarnation)
+		if replaceable := registry.ListReplaceableIncarnations(); !slices.Equal(replaceable, expected) {
+			t.Fatalf("replaceable incarnations = %v; expected %v", replaceable, expected)
+		}
+		checkStopped(t, registry, append(slices.Clone(expected), 10)...)
+		expected = slices.Insert(expected, 0, incarnation)
+	}
+}

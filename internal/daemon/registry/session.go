@@ -55,10 +55,10 @@ func (r *Registry) ListReplaceableIncarnations() []uint64 {
 	needsFence := func(session Session) bool {
 		return session.isExitedMount() && (r.CanEvictMount == nil || !r.CanEvictMount(session.Process))
 	}
-	if r.hasRebooted || slices.ContainsFunc(r.ListInheritedSessions(), needsFence) {
+	if slices.ContainsFunc(r.ListInheritedSessions(), needsFence) {
 		return nil
 	}
-	replaceable := r.predecessors
+	replaceable := subtractSlice(r.predecessors, r.beforeReboot)
 	for _, session := range r.inherited {
 		if uint32(session.Token) == revokedToken && session.IsRunning() {
 			replaceable = subtractSlice(replaceable, []uint64{session.Incarnation})

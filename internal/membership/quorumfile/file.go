@@ -26,6 +26,9 @@ const (
 // ErrConflict is wrapped by the error of an Update that has found the record of another disk.
 var ErrConflict = errors.New("another daemon with this node's number has written its record")
 
+// ErrRecovered is wrapped by the error of a write that has found a later generation.
+var ErrRecovered = errors.New("`loftlock recover` has replaced the cluster of this voter's disk")
+
 // Update replaces the record of Node, unless that shows the disk with Marks to be stale.
 type Update struct {
 	Node   uint32
@@ -39,6 +42,17 @@ func (u Update) Check(present Record) error {
 		return ErrConflict
 	}
 	return nil
+}
+
+// RaiseGeneration returns the record of GenerationNode that follows latest once r is written.
+func (r Record) RaiseGeneration(latest Record) (Record, error) {
+	switch {
+	case r.Generation < latest.Generation:
+		return latest, ErrRecovered
+	case r.Generation == latest.Generation || r.Generation <= 1:
+		return latest, nil
+	}
+	return Record{Mark: Mark{Serial: 1}, ClusterID: r.ClusterID, Generation: r.Generation, Epoch: r.Epoch}, nil
 }
 
 // File accesses a quorum file. Each call returns within the timeout, even if the storage hangs.
@@ -77,28 +91,52 @@ func (f *File) ReadRecords(ctx context.Context, nodes []uint32) (map[uint32]Reco
 
 // WriteRecord returns once update is durable. After an error it may or may not take effect.
 func (f *File) WriteRecord(ctx context.Context, update Update) error {
-	text, err := json.Marshal(update.Record)
+	return f.access(ctx, func(file *os.File, block []byte) error {
+		present, err := readRecord(file, block, update.Node)
+		if err != nil {
+			return err
+		}
+		if err := update.Check(present); err != nil {
+			return err
+		}
+		if err := raiseGeneration(file, block, update.Record); err != nil {
+			return err
+		}
+		return writeRecord(file, block, update.Node, update.Record)
+	})
+}
+
+// WriteGeneration returns once no voter of an earlier generation than that of record can start or write.
+func (f *File) WriteGeneration(ctx context.Context, record Record) error {
+	return f.access(ctx, func(file *os.File, block []byte) error { return raiseGeneration(file, block, record) })
+}
+
+func raiseGeneration(file *os.File, block []byte, record Record) error {
+	latest, err := readRecord(file, block, GenerationNode)
+	if err != nil {
+		return err
+	}
+	raised, err := record.RaiseGeneration(latest)
+	if err != nil || raised == latest {
+		return err
+	}
+	return writeRecord(file, block, GenerationNode, raised)
+}
+
+func writeRecord(file *os.File, block []byte, node uint32, record Record) error {
+	text, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}
 	encoded := fmt.Appendf(nil, "%s%08x\n%s\n", header, crc32.ChecksumIEEE(text), text)
 	if len(encoded) > sectorSize {
-		return fmt.Errorf("quorum_file %q: the record has %d bytes, and the limit is %d", f.path, len(encoded), sectorSize)
+		return fmt.Errorf("the record has %d bytes, and the limit is %d", len(encoded), sectorSize)
 	}
-	return f.access(ctx, func(file *os.File, block []byte) error {
-		present, err := readRecord(file, block, update.Node)
-		if err == nil {
-			err = update.Check(present)
-		}
-		if err != nil {
-			return err
-		}
-		clear(block[copy(block, encoded):])
-		if _, err := file.WriteAt(block, int64(update.Node)*recordStride); err != nil {
-			return err
-		}
-		return file.Sync()
-	})
+	clear(block[copy(block, encoded):])
+	if _, err := file.WriteAt(block, int64(node)*recordStride); err != nil {
+		return err
+	}
+	return file.Sync()
 }
 
 // access runs use in a goroutine of its own, which it abandons at the timeout.

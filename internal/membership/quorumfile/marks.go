@@ -7,8 +7,12 @@
 //
 // The record of node N is in the 4,096 bytes at offset 65,536 × N: the line "loftlock quorum 1", a line with the
 // hexadecimal CRC-32 of the JSON object that follows, and zeros. It fits in the first 512 bytes, which a disk writes
-// atomically. Zeros or the end of the file stand for no record, so an empty file is valid.
+// atomically. Zeros or the end of the file stand for no record, so an empty file is valid. Offset 0 has the record
+// of GenerationNode.
 package quorumfile
+
+// GenerationNode is no node. Its record has the latest generation that a recovery has started, which may have none of the earlier voters.
+const GenerationNode = 0
 
 // Mark identifies one write of a voter's disk. The zero Mark is that of no write.
 type Mark struct {
@@ -31,6 +35,8 @@ type Record struct {
 	Mark
 	ClusterID  string `json:"cluster_id"`
 	Generation uint32 `json:"generation"`
+	// KeyID is the cluster ID that derives from the writer's present key, unless that is ClusterID.
+	KeyID string `json:"key_id,omitempty"`
 	// Epoch is the highest one on the disk.
 	Epoch uint32 `json:"epoch"`
 }

@@ -73,8 +73,16 @@ type Record struct {
 	AgentTimeout time.Duration `json:"agent_timeout,omitempty"`
 	// FencedSuccessor is the later incarnation of the node that the quorum needed when an agent was started, or zero.
 	FencedSuccessor uint64 `json:"fenced_successor,omitempty"`
+	// Host is zero in what the coordinator sends to members.
+	Host HostID `json:"host,omitzero"`
 	// Fence may hold secrets. It is nil in what the coordinator sends to members.
 	Fence *fence.Config `json:"fence,omitempty"`
+}
+
+// HostID has the hashes of a machine's boot ID and product UUID. One that is unknown is zero.
+type HostID struct {
+	Boot    uint64 `json:"boot,omitempty"`
+	Product uint64 `json:"product,omitempty"`
 }
 
 // Predecessor is an exited daemon whose locks the node's present one is adopting.
@@ -311,11 +319,11 @@ func ListViewMembers(records []Record) []view.Member {
 	return members
 }
 
-// RemoveSecrets returns a copy of records without the fence configurations.
+// RemoveSecrets returns a copy of records without the fence configurations and host IDs.
 func RemoveSecrets(records []Record) []Record {
 	records = slices.Clone(records)
 	for index := range records {
-		records[index].Fence = nil
+		records[index].Fence, records[index].Host = nil, HostID{}
 	}
 	return records
 }

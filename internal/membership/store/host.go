@@ -1,10 +1,14 @@
 package store
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
 // Host identifies a machine and its boot. Unlike /etc/machine-id, a clone of the disks does not inherit it.
@@ -42,6 +46,18 @@ func IdentifyHost(sysfsPath string) Host {
 		}
 	}
 	return host
+}
+
+// GetID returns what the voters record of h.
+func (h Host) GetID() replicated.HostID {
+	hashValue := func(value string) uint64 {
+		if value == "" {
+			return 0
+		}
+		sum := sha256.Sum256([]byte(value))
+		return binary.LittleEndian.Uint64(sum[:])
+	}
+	return replicated.HostID{Boot: hashValue(h.BootID), Product: hashValue(h.ProductUUID)}
 }
 
 // IsOtherBoot reports whether h and other are known to be different boots.

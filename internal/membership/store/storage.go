@@ -13,6 +13,8 @@ type State struct {
 	ClusterID  string `json:"cluster_id"`
 	Node       uint32 `json:"node"`
 	Generation uint32 `json:"generation"`
+	// RecoveredNode is the node on which `loftlock recover` has started this generation, or zero.
+	RecoveredNode uint32 `json:"recovered_node,omitempty"`
 	// Epoch is the highest epoch that the node has seen.
 	Epoch uint32 `json:"epoch"`
 	// EpochOffset is what this generation adds to the epoch limit that the wall clock gives.
