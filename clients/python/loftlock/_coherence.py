@@ -10,6 +10,7 @@ import stat
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from ._descriptors import open_above_streams
 from ._errors import StorageError
 from ._interrupts import reraise_interrupt
 
@@ -91,7 +92,7 @@ def _use_regular_file(path: bytes, use: Callable[[int], None]) -> None:
     try:
         descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
     except PermissionError:
-        descriptor = os.open(path, os.O_WRONLY | os.O_NONBLOCK)
+        descriptor = open_above_streams(path, os.O_WRONLY | os.O_NONBLOCK)
     try:
         use(descriptor)
     finally:

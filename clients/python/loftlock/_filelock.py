@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Literal
 
 from ._base import BaseLock
 from ._conversion import FileHold
+from ._descriptors import open_above_streams
 from ._errors import LoftlockError
 from ._hold import Hold
 from ._lock import AsyncLock, Lock
@@ -105,7 +106,7 @@ class BaseFileLock(BaseLock):
 
     def _lend_descriptor(self, path: bytes, callback: Callable[[int], object]) -> None:
         os.makedirs(os.path.dirname(path), exist_ok=True)
-        descriptor = os.open(path, os.O_RDWR | os.O_CREAT, self._permissions)
+        descriptor = open_above_streams(path, os.O_RDWR | os.O_CREAT, self._permissions)
         try:
             callback(descriptor)
         finally:

@@ -14,6 +14,7 @@ from collections.abc import Container
 from typing import NamedTuple
 
 from ._coherence import MISSING_ERRORS
+from ._descriptors import MIN_DESCRIPTOR
 from ._errors import StorageError
 from ._interrupts import reraise_interrupt, suppress_system_errors
 from ._resource import Mode, clean_path, encode_name
@@ -124,10 +125,12 @@ class InodePin:
         with suppress_system_errors():
             descriptor = os.open(path, os.O_PATH)
             max_descriptor = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
-            if descriptor < _SELECT_LIMIT < max_descriptor:  # The program may need it for select.
+            # The program may need the low numbers for select.
+            min_descriptor = _SELECT_LIMIT if max_descriptor > _SELECT_LIMIT else MIN_DESCRIPTOR
+            if descriptor < min_descriptor:
                 low_descriptor = descriptor
                 try:
-                    descriptor = fcntl.fcntl(descriptor, fcntl.F_DUPFD_CLOEXEC, _SELECT_LIMIT)
+                    descriptor = fcntl.fcntl(descriptor, fcntl.F_DUPFD_CLOEXEC, min_descriptor)
                 finally:
                     os.close(low_descriptor)
             if descriptor > max_descriptor:

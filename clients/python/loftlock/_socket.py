@@ -10,6 +10,7 @@ import select
 import socket
 import time
 
+from ._descriptors import create_above_streams
 from ._interrupts import reraise_interrupt, suppress_system_errors
 
 _MAX_ADDRESS_LENGTH = 107
@@ -23,12 +24,12 @@ class BufferedSocket:
 
     def __init__(self) -> None:
         self.input = bytearray()
-        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
+        self._socket = create_above_streams(lambda: socket.socket(socket.AF_UNIX))
         self._socket.setblocking(False)
         self.descriptor = self._socket.fileno()
         status = os.fstat(self.descriptor)
         self.inode, self._device = status.st_ino, status.st_dev
-        self.epoll = select.epoll()  # for the reader thread
+        self.epoll = create_above_streams(select.epoll)  # for the reader thread
         self.epoll_mask = select.EPOLLIN
         # Each `next` transfers bytes and updates the buffer without executing bytecode.
         chunks = map(self._socket.recv, itertools.repeat(_RECEIVE_SIZE))

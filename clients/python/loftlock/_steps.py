@@ -20,6 +20,7 @@ from collections.abc import Callable, Coroutine, Generator
 from typing import TYPE_CHECKING, Any, TypeVar, Union
 
 from ._connection import CANCEL_TIMEOUT, LEADER_TIMEOUT, Connection, recover_connections
+from ._descriptors import create_above_streams
 from ._errors import Timeout
 from ._interrupts import check_not_nested, mutex, reraise_interrupt
 from ._request import Request
@@ -38,7 +39,7 @@ class _LoopReader:
         self._connection = connection
         self._loop = loop
         # The loop must not watch the socket's own number, which another thread may close.
-        self._epoll = select.epoll()
+        self._epoll = create_above_streams(select.epoll)
         self._epoll.register(connection.get_descriptor(), select.EPOLLIN)
         loop.add_reader(self._epoll, connection.read_events)
         loop.call_later(LEADER_TIMEOUT, self._stop_reading)

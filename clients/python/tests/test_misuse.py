@@ -3,6 +3,7 @@ import copy
 import os
 import subprocess
 import sys
+import tempfile
 import threading
 from unittest import mock
 
@@ -33,6 +34,15 @@ with lock:
 for end in sockets:
     end.send(b"x")
 assert all(end.recv(100) == b"x" for end in sockets)
+"""
+
+CLOSED_STREAMS_SCRIPT = """
+import os, sys, loftlock
+def check_streams(_):
+    assert not any(os.path.exists(f"/proc/self/fd/{number}") for number in range(3))
+os.closerange(0, 3)
+with loftlock.FileLock(sys.argv[1], on_acquired=check_streams):
+    check_streams(None)
 """
 
 
@@ -138,6 +148,16 @@ class MisuseTest(ClusterTestCase):
         thread.join()
         lock.release(force=True)
         self.assertTrue(self.is_available())
+
+    def test_closed_standard_streams_stay_closed(self):
+        with tempfile.NamedTemporaryFile() as file:
+            subprocess.run(
+                [sys.executable, "-c", CLOSED_STREAMS_SCRIPT, file.name],
+                cwd=REPOSITORY / "clients/python",
+                env=os.environ | {"LOFTLOCK_SOCKET": self.cluster.get_socket_path(1)},
+                timeout=TIMEOUT,
+                check=True,
+            )
 
     def test_closed_descriptors_lose_lock_and_spare_their_successors(self):
         result = subprocess.run(

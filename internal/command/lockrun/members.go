@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
@@ -30,7 +31,12 @@ const maxListLineLength = 4 * loftlock.MaxNameLength
 var (
 	framePattern      = regexp.MustCompile(`^(-?\d{1,15})(?:-(-?\d{1,15})(?:[xX](\d{1,15}))?)?$`)
 	singleSignPattern = regexp.MustCompile(`(?s)^.*(#)(?:[^\pL\pN/][^/]*)?$`)
-	errSetTooLarge    = fmt.Errorf("the set has more than %d names", loftlock.MaxSetSize)
+	// foreignFramePattern matches the placeholders of other programs: %04d, $F4, ${F4}, @@@@ and .@.
+	foreignFramePattern = regexp.MustCompile(`%0?\d*d(?:\b|_)|\$F\d*(?:\b|_)|\$\{F\d*\}|@@+|[._]@(?:\.|$)`)
+	numberSignsPattern  = regexp.MustCompile(`##+|[._]#(?:\.|$)`)
+	// foreignPathPattern matches a quotation mark, a Windows path, a URL, or a home directory that no shell has expanded.
+	foreignPathPattern = regexp.MustCompile(`^(?:["'“‘]|[A-Za-z]:/|file:/|~/)|\\`)
+	errSetTooLarge     = fmt.Errorf("the set has more than %d names", loftlock.MaxSetSize)
 )
 
 // ParseFrames returns the numbers of a list such as "1001-1100,1200,1300-1400x2".
@@ -81,6 +87,9 @@ func (l *memberList) addName(name string, mode loftlock.Mode) error {
 	if end-start > 1 && frames == nil {
 		return fmt.Errorf("%q needs --frames; to lock this very name, use --from-file", name)
 	}
+	if text := l.findAmbiguousText(name, foreignFramePattern); text != "" {
+		return fmt.Errorf("%q has the frame pattern %q: write it as #### with --frames; to lock this very name, use --from-file", name, text)
+	}
 	if end-start <= 1 { // A single number sign may also be a part of the name.
 		if err := l.addMember(name, mode); err != nil || end == 0 {
 			return err
@@ -104,6 +113,44 @@ func (l *memberList) addMember(name string, mode loftlock.Mode) error {
 	return resource.CheckName(len(target.Lockspace), len(name))
 }
 
+// findAmbiguousText returns the last match of pattern in name, unless an existing path contains it.
+func (l *memberList) findAmbiguousText(name string, pattern *regexp.Regexp) string {
+	matches := pattern.FindAllStringIndex(name, -1)
+	if len(matches) == 0 || l.hasComponentAt(name, matches[len(matches)-1][0]) {
+		return ""
+	}
+	return name[matches[len(matches)-1][0]:matches[len(matches)-1][1]]
+}
+
+// hasComponentAt reports whether name is a path that exists up to the component with the byte at offset.
+func (l *memberList) hasComponentAt(name string, offset int) bool {
+	if l.options.IsExact {
+		return false
+	}
+	_, err := os.Lstat(name[:offset+strings.IndexByte(name[offset:]+"/", '/')])
+	return err == nil
+}
+
+// checkLine refuses a name of a list file that probably stands for other files.
+func (l *memberList) checkLine(name string) error {
+	const remedy = "or pass the name with --read or --write"
+	for offset, character := range name {
+		if character == utf8.RuneError && !l.hasComponentAt(name, offset) {
+			return fmt.Errorf("%q is not valid UTF-8, and names no file: save the list in UTF-8, %s", name, remedy)
+		}
+	}
+	if text := l.findAmbiguousText(name, foreignPathPattern); text != "" {
+		return fmt.Errorf("%q has %q, and names no file: write a plain Linux path without quotation marks, %s", name, text, remedy)
+	}
+	if l.options.Set.Frames == nil {
+		return nil
+	}
+	if text := cmp.Or(l.findAmbiguousText(name, numberSignsPattern), l.findAmbiguousText(name, foreignFramePattern)); text != "" {
+		return fmt.Errorf("%q has the frame pattern %q, and --frames expands no line of a list: pass it with #### in --read or --write", name, text)
+	}
+	return nil
+}
+
 // addListFile takes each line that is not blank as a name.
 func (l *memberList) addListFile(path string) (err error) {
 	file := os.Stdin
@@ -123,7 +170,7 @@ func (l *memberList) addListFile(path string) (err error) {
 		case strings.TrimSpace(name) != name:
 			err = fmt.Errorf("%q starts or ends with white space: remove that, or pass the name with --read or --write", name)
 		default:
-			err = l.addMember(name, l.options.Mode)
+			err = cmp.Or(l.checkLine(name), l.addMember(name, l.options.Mode))
 		}
 	}
 	if err != nil {

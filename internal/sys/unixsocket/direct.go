@@ -57,7 +57,8 @@ func NewDirectConn(connection *net.UnixConn) (*DirectConn, error) {
 	raw, err := connection.SyscallConn()
 	if err == nil {
 		controlError := raw.Control(func(original uintptr) {
-			c.socket, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0)
+			// A program that has closed a standard stream may still print to its number.
+			c.socket, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, unix.Stderr+1)
 		})
 		err = cmp.Or(controlError, os.NewSyscallError("fcntl(F_DUPFD_CLOEXEC)", err))
 	}

@@ -37,6 +37,19 @@ func createDirectPair(t *testing.T) (pair [2]*DirectConn) {
 	return pair
 }
 
+func TestDirectConnLeavesClosedStandardStreamClosed(t *testing.T) {
+	saved, err := unix.FcntlInt(0, unix.F_DUPFD_CLOEXEC, 0)
+	if err = cmp.Or(err, unix.Close(0)); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = unix.Dup3(saved, 0, 0), unix.Close(saved) })
+	for _, connection := range createDirectPair(t) {
+		if connection.socket <= unix.Stderr {
+			t.Errorf("the connection has descriptor %d", connection.socket)
+		}
+	}
+}
+
 func TestDirectConnCarriesMoreThanItsBufferUntilEOF(t *testing.T) {
 	pair, expected := createDirectPair(t), make([]byte, 8<<20)
 	_, _ = rand.Read(expected) // never fails
