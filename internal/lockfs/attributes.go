@@ -34,13 +34,12 @@ func (fs *fileSystem) reportAttributes(target *node, isLocked bool, out *fuse.At
 		fs.sizes.waitForRefreshes(target)
 	}
 	target.size.mutex.Lock()
-	defer target.size.mutex.Unlock()
-	if err := fs.readReportedAttributes(target, isLocked, out); err != nil {
+	err = fs.readReportedAttributes(target, isLocked, out)
+	target.size.mutex.Unlock()
+	if err != nil || !isLocked {
 		return 0, err
 	}
-	if !isLocked {
-		return 0, nil
-	}
+	out.Nlink = fs.hidden.countVisibleLinks(target, out.Nlink)
 	fs.mutex.Lock()
 	target.cache.hasAttributes = [...]bool{metaSlot: true, writeSlot: target.isRegular()}
 	fs.mutex.Unlock()
@@ -164,7 +163,6 @@ func (fs *fileSystem) readAttributeReply(from caller, target *node, in *fuse.Get
 		if isShared {
 			timeout = 0
 		}
-		out.Nlink = fs.hidden.countVisibleLinks(target, out.Nlink)
 		if fs.isRenameThroughAlias(&in.InHeader, target) {
 			out.Mode, timeout = out.Mode|writeBits, 0
 		}
@@ -239,6 +237,7 @@ func (fs *fileSystem) setMetadata(from caller, target *node, call threadCall, in
 	}
 	if err == nil {
 		err = fs.changeAttributes(target, in)
+		fs.resumeDirectIO(target)
 	}
 	if index := slices.Index(claims, dataClaim); err == nil && index >= 0 {
 		err = fs.sizes.publishSize(target, pins[index])
@@ -267,6 +266,7 @@ func (fs *fileSystem) truncateFile(from caller, target *node, call threadCall, s
 	if err = truncate(); err == nil {
 		target.size.recordReply(call, size)
 	}
+	fs.resumeDirectIO(target)
 	target.size.mutex.Unlock()
 	if err != nil {
 		return err

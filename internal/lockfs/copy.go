@@ -86,7 +86,7 @@ func (fs *fileSystem) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRan
 		if err := fs.clearSetIDBits(in.Caller, target); err != nil {
 			return err
 		}
-		sourceDescriptor, err := source.getDescriptor()
+		sourceDescriptor, err := fs.getHandleDescriptor(source)
 		if err != nil {
 			return err
 		}

@@ -45,7 +45,7 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 			defer fs.nodes.dropReference(c.child)
 		}
 		if err != nil {
-			closeDescriptor(c.descriptor)
+			fs.closeOpenDescriptor(c.child, c.descriptor)
 			if c.opened != nil {
 				fs.uses.unpin(c.opened.pin)
 			}
@@ -78,7 +78,7 @@ func (c *creation) openFile() (err error) {
 	if err != nil || c.isNew {
 		return err
 	}
-	if c.descriptor, err = fs.reopenFile(c.child, c.in.Flags); err != nil || c.in.Flags&unix.O_TRUNC == 0 {
+	if c.descriptor, err = fs.openDescriptorForCall(c.from, c.child, c.in.Flags); err != nil || c.in.Flags&unix.O_TRUNC == 0 {
 		return err
 	}
 	return fs.truncateOnOpen(c.from, c.child)
@@ -94,10 +94,15 @@ func (c *creation) runWithParent(required claim) error {
 	if err = c.findOrCreateFile(required.isShared()); c.isNew && !required.isShared() {
 		c.parentGrant = pin.Sequence()
 	}
-	if err == nil && c.fs.source.isNFS { // Only the open lock keeps the file once the directory's lock is free.
-		if c.opened, err = c.fs.startOpen(c.from, c.child, c.in.Flags); err == nil && c.isNew {
-			c.fs.acceptNewAttributes(c.child)
-		}
+	if err != nil || !c.fs.source.isNFS {
+		return err
+	}
+	if c.isNew {
+		c.fs.addOpenDescriptor(c.child, c.descriptor, sourceOpen{c.fs.readThreadCredentials(), c.in.Flags&unix.O_ACCMODE != unix.O_RDONLY})
+	}
+	// Only the open lock keeps the file once the directory's lock is free.
+	if c.opened, err = c.fs.startOpen(c.from, c.child, c.in.Flags); err == nil && c.isNew {
+		c.fs.acceptNewAttributes(c.child)
 	}
 	return err
 }

@@ -23,6 +23,38 @@ func (fs *fileSystem) readCredentials(from fuse.Caller) credentials {
 	return credentials{from.Owner, callerinfo.ReadGroups(from.Pid)}
 }
 
+// readNFSCredentials returns the credentials with which the mount uses the source for from outside a request.
+func (fs *fileSystem) readNFSCredentials(from fuse.Caller) credentials {
+	if !fs.source.isNFS {
+		return credentials{}
+	}
+	return fs.readCredentials(from)
+}
+
+// readThreadCredentials returns the credentials with which the calling thread uses the source.
+func (fs *fileSystem) readThreadCredentials() credentials {
+	userID, _ := unix.SetfsuidRetUid(-1) // An invalid ID reads the current one.
+	if fs.owner.Uid != 0 || userID == 0 {
+		return credentials{}
+	}
+	groupID, _ := unix.SetfsgidRetGid(-1)
+	groupIDs, _ := unix.Getgroups() // It fails only if the groups change meanwhile.
+	return credentials{fuse.Owner{Uid: uint32(userID), Gid: uint32(groupID)}, groupIDs}
+}
+
+// isDenial reports whether other credentials could avoid err.
+func isDenial(err error) bool { return errors.Is(err, unix.EACCES) || errors.Is(err, unix.EPERM) }
+
+// retryAsOwner runs operation, which the mount needs for itself. If it is denied, root's mount repeats it as the owner of target.
+func (fs *fileSystem) retryAsOwner(target *node, operation func() error) error {
+	err := operation()
+	var stat unix.Statx_t
+	if !isDenial(err) || fs.owner.Uid != 0 || readStat(target.descriptor, "", &stat) != nil {
+		return err
+	}
+	return credentials{Owner: fuse.Owner{Uid: stat.Uid, Gid: stat.Gid}}.runOnOwnThread(operation)
+}
+
 // getCheckedCredentials returns the credentials with which the source must check a change of nodes, whose meta locks
 // the caller has pinned. The kernel has checked it before that, and another node may have changed a permission since.
 // The result is zero if the change needs no further check.
@@ -59,6 +91,13 @@ func (fs *fileSystem) checkCreation(from fuse.Caller, name entryName) error {
 		return unix.EEXIST
 	}
 	return err
+}
+
+// runOnOwnThread is run for a calling thread that may have the credentials of another user.
+func (c credentials) runOnOwnThread(operation func() error) error {
+	finished := make(chan error)
+	go func() { finished <- c.run(operation) }()
+	return <-finished
 }
 
 // run calls operation on a thread that has the mount's own credentials. Unlike runAsCaller it gives up the capabilities

@@ -103,7 +103,7 @@ func (fs *fileSystem) readDirectly(from caller, opened *handle, buffer []byte, o
 		fs.pages.writeDirtyPages(target, byteRange{offset, offset + int64(len(buffer))})
 	}
 	err = fs.locks.withLocks(from, func() (err error) {
-		if length, err = opened.readAt(buffer, offset); length > 0 {
+		if length, err = fs.readHandle(opened, buffer, offset); length > 0 {
 			return nil // The next read reports an error.
 		}
 		return err
@@ -212,6 +212,7 @@ func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, d
 			return err
 		}
 		write := func() (err error) {
+			defer fs.useDescriptors(target)()
 			length, err = unix.Pwritev2(opened.descriptor, [][]byte{data}, int64(offset), flags)
 			return err
 		}
@@ -319,6 +320,7 @@ func (fs *fileSystem) changeData(
 		if err := fs.waitUntilActive(from); err != nil {
 			return err
 		}
+		defer fs.resumeDirectIO(target)
 		return apply()
 	})
 	if change.size, err = readSize(target.descriptor); err != nil {
@@ -358,7 +360,7 @@ func (fs *fileSystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.
 	opened := fs.getHandle(in.Fh)
 	fs.pages.writeDirtyPages(opened.node, byteRange{int64(in.Offset), allPages.end}) // They may fill a hole.
 	return toStatus(fs.locks.withLocks(newCaller(cancel, &in.InHeader), func() error {
-		descriptor, err := opened.getDescriptor()
+		descriptor, err := fs.getHandleDescriptor(opened)
 		if err != nil {
 			return err
 		}

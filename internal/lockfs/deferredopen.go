@@ -1,10 +1,6 @@
 package lockfs
 
-import (
-	"sync"
-
-	"golang.org/x/sys/unix"
-)
+import "sync"
 
 // The kernel serves most reads of a cached file itself, and each open of a network source is a round trip. So a
 // handle may open the source only for its first request.
@@ -18,33 +14,29 @@ type deferredOpen struct {
 	user     credentials
 }
 
-// getDescriptor opens the source if that has been deferred.
-func (h *handle) getDescriptor() (descriptor int, err error) {
-	open := h.deferred
+// getHandleDescriptor opens the source for opened if that has been deferred.
+func (fs *fileSystem) getHandleDescriptor(opened *handle) (descriptor int, err error) {
+	open := opened.deferred
 	if open == nil {
-		return h.descriptor, nil
+		return opened.descriptor, nil
 	}
 	open.mutex.Lock()
 	defer open.mutex.Unlock()
-	if h.descriptor == noDescriptor && !open.isClosed {
-		finished := make(chan error)
-		go func() { // The calling thread may have the credentials of another user.
-			finished <- open.user.run(func() (err error) {
-				h.descriptor, err = unix.Open(h.node.getPath(), open.flags, 0)
-				return err
-			})
-		}()
-		err = <-finished
+	if opened.descriptor == noDescriptor && !open.isClosed {
+		err = open.user.runOnOwnThread(func() (err error) {
+			opened.descriptor, err = fs.openDescriptor(opened.node, uint32(open.flags))
+			return err
+		})
 	}
-	return h.descriptor, err
+	return opened.descriptor, err
 }
 
-// close precedes the end of the handle's reference to its node.
-func (h *handle) close() {
-	if open := h.deferred; open != nil {
+// closeHandle precedes the end of the reference of opened to its node.
+func (fs *fileSystem) closeHandle(opened *handle) {
+	if open := opened.deferred; open != nil {
 		open.mutex.Lock()
 		defer open.mutex.Unlock()
 		open.isClosed = true
 	}
-	closeDescriptor(h.descriptor)
+	fs.closeOpenDescriptor(opened.node, opened.descriptor)
 }

@@ -331,8 +331,8 @@ func (c *entryChange) apply() error {
 	c.recordUnlink()
 	var err error
 	switch victim := c.getVictim(); {
-	case victim != nil && fs.source.isNFS:
-		err = fs.hidden.removeFile(c.header.Caller, c.getLast().entryName, victim, c.isRename(), change)
+	case victim != nil && fs.source.isSharedWithNFS():
+		err = removal{fs, c.header.Caller, last.entryName, victim, c.isRename(), change, user}.run()
 	case c.isShared():
 		err = c.changeSharedDirectory(user)
 	default:
@@ -475,6 +475,7 @@ func (c *entryChange) recordMove(from, to entry) {
 	}
 	fs.mutex.Unlock()
 	if moved.isDirectory() {
+		fs.moves.publishMover(moved, c.header.Caller)
 		fs.moves.publishLocation(moved, from.parent, isExact)
 	}
 }

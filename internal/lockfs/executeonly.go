@@ -33,7 +33,7 @@ func (fs *fileSystem) openSourceFile(from caller, opened *handle, in *fuse.OpenI
 	if trust := target.getTrust(); trust != nil && in.Flags&forwardedOpenFlags == unix.O_RDONLY {
 		err = fs.openUnlessTrusted(opened, trust, fs.readCredentials(in.Caller))
 	} else {
-		opened.descriptor, err = fs.reopenFile(target, in.Flags)
+		opened.descriptor, err = fs.openDescriptorForCall(from, target, in.Flags)
 	}
 	if !errors.Is(err, unix.EACCES) || in.Flags&executionFlag == 0 || !fs.source.isNFS || fs.owner.Uid != 0 {
 		return err
@@ -58,18 +58,19 @@ func (fs *fileSystem) openSourceFile(from caller, opened *handle, in *fuse.OpenI
 	}, claimData(target, loftlock.PR))
 }
 
-// readAt reads the file of the handle. All handles share the page cache, so an outdated copy is not read.
-func (h *handle) readAt(buffer []byte, offset int64) (int, error) {
+// readHandle reads the file of h. All handles share the page cache, so an outdated copy is not read.
+func (fs *fileSystem) readHandle(h *handle, buffer []byte, offset int64) (int, error) {
 	if h.copiedTime != nil {
 		var stat unix.Statx_t
 		if readStat(h.node.descriptor, "", &stat) != nil || stat.Mtime != *h.copiedTime {
 			return 0, unix.EIO
 		}
 	}
-	descriptor, err := h.getDescriptor()
+	descriptor, err := fs.getHandleDescriptor(h)
 	if err != nil {
 		return 0, err
 	}
+	defer fs.useDescriptors(h.node)()
 	return readFull(descriptor, buffer, offset, h.node.getTrustedSize())
 }
 

@@ -24,7 +24,7 @@ const (
 // file's handle pins an open lock.
 type handle struct {
 	node *node
-	// descriptor must be read with getDescriptor, unless the handle is writable. Then deferred is nil.
+	// descriptor must be read with getHandleDescriptor, unless the handle is writable. Then deferred is nil.
 	descriptor  int
 	deferred    *deferredOpen
 	accessMode  uint32
@@ -169,7 +169,7 @@ func (fs *fileSystem) releaseHandle(id uint64) {
 	if opened.backingID != 0 {
 		fs.passthrough.backingFiles.Release(opened.node.id)
 	}
-	opened.close()
+	fs.closeHandle(opened)
 	fs.uses.unpin(opened.pin)
 	fs.nodes.dropReference(opened.node)
 }
@@ -187,7 +187,7 @@ func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	if err != nil {
 		return toStatus(err)
 	}
-	descriptor, err := opened.getDescriptor()
+	descriptor, err := fs.getHandleDescriptor(opened)
 	if err != nil {
 		return toStatus(err)
 	}

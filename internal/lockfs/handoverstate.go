@@ -38,7 +38,7 @@ type mountState struct {
 	StaleDevice                           uint64
 	InitRequest                           fusedev.Request
 	CacheTimeout                          time.Duration
-	UsesPassthrough                       bool
+	UsesPassthrough, IsSharedWithNFS      bool
 	// Requests have been read from the device, and not begun.
 	Requests []fusedev.Request
 
@@ -143,7 +143,7 @@ type savedHandle struct {
 	CopiedTime           *unix.StatxTimestamp
 	WritebackStatus      fuse.Status
 	BackingID            backing.ID
-	// OpenFlags and OpenUser are those of a deferred open, if Descriptor is noDescriptor.
+	// OpenFlags are those of a deferred open, if Descriptor is noDescriptor. OpenUser is set on NFS.
 	OpenFlags int
 	OpenUser  savedCredentials
 }

@@ -60,7 +60,10 @@ func (fs *fileSystem) claimLockspace(ctx context.Context) error {
 			time.Sleep(mismatchPollInterval)
 		}
 	}
-	return fs.newSourceComparison().compareSources(ctx)
+	if err := fs.newSourceComparison().compareSources(ctx); err != nil {
+		return err
+	}
+	return fs.registerSourceType(ctx)
 }
 
 func (fs *fileSystem) declareLockspace(ctx context.Context) (checked []declaration, err error) {

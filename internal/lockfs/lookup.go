@@ -112,7 +112,7 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 		return unix.ENOENT
 	}
 	var stat unix.Statx_t
-	if result.child, err = fs.nodes.findChild(l.parent, l.name, &stat); err != nil {
+	if result.child, err = fs.moves.findChild(l.from, l.entryName, &stat); err != nil {
 		l.isMissing = errors.Is(err, unix.ENOENT)
 		return err
 	}

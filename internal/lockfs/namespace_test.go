@@ -57,15 +57,15 @@ func TestNamespace(t *testing.T) {
 	})
 }
 
-func newNamespaceFixture(t *testing.T) *fixture {
+func newNamespaceFixture(t *testing.T, mountFlags ...string) *fixture {
 	if *namespaceSources == "" {
-		return newFixture(t, localcluster.Options{})
+		return newFixture(t, localcluster.Options{}, mountFlags...)
 	}
 	options := localcluster.Options{NodeCount: nodeCount, Binary: *namespaceBinary}
 	f := &fixture{TB: t, cluster: clustertest.Start(t, options)}
 	for index, source := range strings.Split(*namespaceSources, ",") {
 		f.source = source
-		f.mounts = append(f.mounts, f.startMount(index+1, t.TempDir()))
+		f.mounts = append(f.mounts, f.startMount(index+1, t.TempDir(), mountFlags...))
 	}
 	return f
 }

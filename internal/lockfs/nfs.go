@@ -12,9 +12,9 @@ import (
 )
 
 // An NFS client caches data, attributes and directory entries, and knows nothing of Loftlock's locks. The functions
-// of this file make each lock a coherency point for it, and do nothing on other sources (journal/mount-sources.md).
+// of this file make each lock a coherency point for it, and do nothing on a source that is not shared with NFS (journal/mount-sources.md).
 
-// changeTimePollInterval separates the attempts to advance a directory's change time.
+// changeTimePollInterval separates the attempts to advance a change time.
 const changeTimePollInterval = time.Millisecond
 
 // sourceCache records what is known about the NFS client's cache of a node.
@@ -28,11 +28,17 @@ type sourceCache struct {
 	// changeTimeAtGrant is what other nodes may have cached, unless isChangePublished.
 	changeTimeAtGrant unix.StatxTimestamp
 	isChangePublished bool
+
+	// useMutex belongs to useDescriptors.
+	useMutex sync.RWMutex
+	// fileSystem.mutex guards the fields below. opens has the descriptors of openDescriptor.
+	opens           map[int]sourceOpen
+	lastMarkerCheck markerCheck
 }
 
-// newCache returns nil unless the source is NFS.
-func (s *source) newCache() *sourceCache {
-	if !s.isNFS {
+// newCache returns nil unless the source is NFS, or fileType is that of a directory, which NFS clients may cache.
+func (s *source) newCache(fileType uint16) *sourceCache {
+	if !s.isNFS && fileType != unix.S_IFDIR {
 		return nil
 	}
 	return new(sourceCache)
@@ -56,7 +62,7 @@ func readCurrentStat(descriptor int, stat *unix.Statx_t) error {
 // required. One fetch serves both locks of a file. If a directory has changed, the client then also drops its entries.
 func (fs *fileSystem) revalidateSource(required claim, sequence uint64) error {
 	target, cache := required.node, required.node.source
-	if !fs.source.isNFS || required.slot > writeSlot {
+	if cache == nil || !fs.source.isSharedWithNFS() || required.slot > writeSlot {
 		return nil
 	}
 	if required.mode == loftlock.EX {
@@ -121,26 +127,61 @@ func (fs *fileSystem) readSizeForWrite(target *node, pin lockcache.Pin) (uint64,
 	return readSize(target.descriptor)
 }
 
-// publishDirectoryChange makes sure that other clients will notice a change to the entries of directory. They compare
-// its change time, which stays the same within one tick of the server's clock. The caller has pinned the meta lock.
+// publishDirectoryChange makes sure that other clients will notice a change to the entries of directory. The caller has pinned
+// the meta lock.
 func (fs *fileSystem) publishDirectoryChange(directory *node) error {
-	if !fs.source.isNFS {
-		return nil
-	}
-	cache := directory.source
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	for !cache.isChangePublished && fs.lifetime.Err() == nil {
+	return fs.publishChange(directory, directory.source, func(*unix.Statx_t) error { return unix.UtimesNano(directory.getPath(), nil) })
+}
+
+// changeCachedAttribute runs change, which sets or removes an extended attribute of target, and makes sure that other clients
+// will notice that. The caller has pinned the meta lock.
+func (fs *fileSystem) changeCachedAttribute(target *node, change func() error) error {
+	cache := target.source
+	if cache == nil && fs.source.isSharedWithNFS() {
 		var stat unix.Statx_t
-		if err := readCurrentStat(directory.descriptor, &stat); err != nil {
+		if err := readStat(target.descriptor, "", &stat); err != nil {
 			return err
 		}
-		cache.isChangePublished = stat.Ctime != cache.changeTimeAtGrant
-		if cache.isChangePublished {
-			break
+		cache = &sourceCache{changeTimeAtGrant: stat.Ctime}
+	}
+	defer fs.resumeDirectIO(target)
+	if err := change(); err != nil || cache == nil {
+		return err
+	}
+	err := fs.publishChange(target, cache, func(current *unix.Statx_t) error {
+		times := []unix.Timespec{{Sec: current.Atime.Sec, Nsec: int64(current.Atime.Nsec)}, {Nsec: unix.UTIME_OMIT}}
+		return fs.retryAsOwner(target, func() error { return unix.UtimesNano(target.getPath(), times) })
+	})
+	if isDenial(err) { // Only the owner sets an ACL. Other attributes need NFS 4.2, whose clients compare a counter.
+		return nil
+	}
+	return err
+}
+
+// publishChange is advanceChangeTime once for each grant of the meta lock of target, which cache describes.
+func (fs *fileSystem) publishChange(target *node, cache *sourceCache, touch func(current *unix.Statx_t) error) (err error) {
+	if !fs.source.isSharedWithNFS() {
+		return nil
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if !cache.isChangePublished {
+		err = fs.advanceChangeTime(target, cache.changeTimeAtGrant, touch)
+		cache.isChangePublished = err == nil
+	}
+	return err
+}
+
+// advanceChangeTime repeats touch until the change time of target differs from previous. NFS clients compare that time, which
+// stays the same within one tick of the server's clock.
+func (fs *fileSystem) advanceChangeTime(target *node, previous unix.StatxTimestamp, touch func(current *unix.Statx_t) error) error {
+	for fs.lifetime.Err() == nil {
+		var stat unix.Statx_t
+		if err := readCurrentStat(target.descriptor, &stat); err != nil || stat.Ctime != previous {
+			return err
 		}
 		time.Sleep(changeTimePollInterval)
-		if err := unix.UtimesNano(directory.getPath(), nil); err != nil {
+		if err := touch(&stat); err != nil {
 			return err
 		}
 	}

@@ -109,7 +109,7 @@ func (fs *fileSystem) endTrust(target *node) {
 	go fs.gate.runCounted(true, func() {
 		defer close(finished)
 		for _, opened := range handles {
-			_, _ = opened.getDescriptor() // The next read repeats the open, and reports its failure.
+			_, _ = fs.getHandleDescriptor(opened) // The next read repeats the open, and reports its failure.
 		}
 	})
 	select {
@@ -162,7 +162,7 @@ func (fs *fileSystem) openUnlessTrusted(opened *handle, trust *sourceTrust, user
 	if isDeferred {
 		return nil
 	}
-	if opened.descriptor, err = fs.reopenFile(target, unix.O_RDONLY); err != nil {
+	if opened.descriptor, err = fs.openDescriptor(target, unix.O_RDONLY); err != nil {
 		return err
 	}
 	fs.mutex.Lock()

@@ -90,7 +90,7 @@ type node struct {
 	names       cachedNames
 	location    location
 	size        kernelSize
-	source      *sourceCache // nil unless the source is NFS
+	source      *sourceCache // nil for a file unless the source is NFS
 	sizeBarrier sizeBarrier
 	// lastWrite is set while a write has a pin, and then if its system call may have further requests.
 	lastWrite *writeRequest
@@ -172,6 +172,7 @@ func (t *nodeTable) peekChild(parent *node, name string, stat *unix.Statx_t) (*n
 }
 
 func (t *nodeTable) referenceChild(parent *node, name string, stat *unix.Statx_t, replacesName bool) (*node, error) {
+	defer t.fs.useDescriptors(parent)()
 	descriptor, err := t.openPath(parent, name, stat)
 	if err != nil {
 		return nil, err
@@ -181,6 +182,7 @@ func (t *nodeTable) referenceChild(parent *node, name string, stat *unix.Statx_t
 
 // isNameOf reports whether name still leads to child. The lock of the directory does not exclude a local change through its alias.
 func (t *nodeTable) isNameOf(name entryName, child *node) bool {
+	defer t.fs.useDescriptors(name.parent)()
 	var stat unix.Statx_t
 	return readStatWithFlags(name.parent.descriptor, name.name, t.fs.source.getStatFlags(), &stat) == nil && stat.Ino == child.inode
 }
@@ -254,7 +256,7 @@ func (t *nodeTable) findPredecessor(found identity) *node {
 func (t *nodeTable) addNode(file identity) *node {
 	fs := t.fs
 	fs.lastID++
-	created := &node{identity: file, id: fs.lastID, descriptor: noDescriptor, source: fs.source.newCache()}
+	created := &node{identity: file, id: fs.lastID, descriptor: noDescriptor, source: fs.source.newCache(file.fileType)}
 	t.byID[created.id], t.byInode[created.inode] = created, created
 	return created
 }
@@ -322,6 +324,9 @@ func (t *nodeTable) referenceWithDescriptor(target *node, depth int) error {
 	fs.mutex.Unlock()
 	if isOpen {
 		return nil
+	}
+	if !target.isDirectory() && parent != nil {
+		defer fs.useDescriptors(parent)()
 	}
 	descriptor, err := t.reopenByName(target, parent, name, depth)
 	if err != nil {

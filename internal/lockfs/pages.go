@@ -82,7 +82,7 @@ func (c *pageCache) readPages(from caller, opened *handle, buffer []byte, offset
 func (c *pageCache) readPinnedPages(from caller, opened *handle, buffer []byte, offset int64, isRepeated bool) (int, error) {
 	fs := c.fs
 	target := opened.node
-	length, err := opened.readAt(buffer, offset)
+	length, err := fs.readHandle(opened, buffer, offset)
 	if err == nil {
 		err = c.checkSpaceForStores(from, opened, buffer[:length], offset, isRepeated)
 	}

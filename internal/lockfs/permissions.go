@@ -153,9 +153,10 @@ func clearsOnlySetIDBits(target *node, mode uint32) bool {
 	return err == nil && changedBits != 0 && changedBits&^setIDBits == 0 && changedBits&mode == 0
 }
 
-// changeExtendedAttribute runs change, which sets or removes name, with the rules for from and not for this process.
-func (fs *fileSystem) changeExtendedAttribute(from fuse.Caller, target *node, name string, change func() error) error {
+// changeExtendedAttribute runs changeSource, which sets or removes name, with the rules for from and not for this process.
+func (fs *fileSystem) changeExtendedAttribute(from fuse.Caller, target *node, name string, changeSource func() error) error {
 	defer fs.discardOvertakenAttributes(target)
+	change := func() error { return fs.changeCachedAttribute(target, changeSource) }
 	if !strings.HasPrefix(name, aclNamePrefix) || fs.isCheckedBySource() {
 		return change()
 	}

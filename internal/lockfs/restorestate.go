@@ -36,7 +36,7 @@ func (r *tableRestorer) restoreTables() error {
 	fs, state := r.fs, &r.state
 	for index := range state.Nodes {
 		saved := &state.Nodes[index]
-		r.nodes[saved.ID] = &node{identity: saved.getIdentity(), id: saved.ID, referenceCount: 1, source: fs.source.newCache()}
+		r.nodes[saved.ID] = &node{identity: saved.getIdentity(), id: saved.ID, referenceCount: 1, source: fs.source.newCache(saved.FileType)}
 	}
 	for index := range state.Nodes {
 		r.restoreNode(&state.Nodes[index])
@@ -194,6 +194,8 @@ func (r *tableRestorer) restoreHandle(saved savedHandle) error {
 	if opened.descriptor == noDescriptor {
 		opened.deferred = &deferredOpen{flags: saved.OpenFlags, user: saved.OpenUser.restore()}
 		target.addDeferredHandle(opened)
+	} else if fs.source.isNFS && !target.isDirectory() && opened.copiedTime == nil {
+		fs.addOpenDescriptor(target, opened.descriptor, sourceOpen{saved.OpenUser.restore(), opened.isWritable()})
 	}
 	fs.insertHandle(saved.ID, opened)
 	if target.isDirectory() {

@@ -29,6 +29,7 @@ func (f *frozenMount) saveTables() error {
 	state.ChangeCounter = f.addDescriptor(fs.monitor.counterDescriptor)
 	state.SourceDevice, state.FileSystemType = fs.source.device, fs.source.fileSystemType
 	state.PathInFileSystem, state.UsesPassthrough = fs.source.pathInFileSystem, fs.passthrough.usesPassthrough()
+	state.IsSharedWithNFS = fs.source.isSharedWithNFS()
 	state.InitRequest, state.LastSessionID = fs.initRequest, fs.daemon.lastSessionID
 	state.CacheTimeout = fs.notifier.getRemainingCacheTime()
 	s.saveAdvisoryLocks()
@@ -101,6 +102,8 @@ func (s *tableSaver) saveHandle(id uint64, opened *handle) savedHandle {
 	}
 	if open := opened.deferred; open != nil {
 		saved.OpenFlags, saved.OpenUser = open.flags, open.user.save()
+	} else if s.fs.source.isNFS {
+		saved.OpenUser = opened.node.source.opens[opened.descriptor].user.save()
 	}
 	return saved
 }

@@ -32,6 +32,9 @@ var errMoveDeferred error = unix.EAGAIN
 // ownLookup is one call of lookUpPath. fileSystem.mutex guards it.
 type ownLookup struct {
 	threadID uint32
+	// moved is the directory at the end of the path, which watcher has looked up first. Both are constant.
+	moved   *node
+	watcher credentials
 	// directory is set for the last component. It may be moved while its location has version.
 	directory *node
 	version   uint64
@@ -177,12 +180,12 @@ func (t *moveTracker) lookUpPath(directory *node, newPath string, version uint64
 	fs.mutex.Unlock()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	own := &ownLookup{threadID: uint32(unix.Gettid()), version: version}
+	own := &ownLookup{threadID: uint32(unix.Gettid()), moved: directory, watcher: user, version: version}
 	t.ownLookups.Store(own.threadID, own)
 	defer t.ownLookups.Delete(own.threadID)
 	fs.notifier.runBlockingCall(func() {
 		if err = fs.lifetime.Err(); err == nil {
-			err = user.run(func() error { return t.walkPath(own, directory, newPath) })
+			err = t.walkPath(own, directory, newPath)
 		}
 	})
 	fs.mutex.Lock()

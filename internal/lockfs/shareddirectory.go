@@ -22,7 +22,7 @@ func (l *ioLocks) claimDirectory(directory *node, access names.Access) claim {
 	fs.mutex.Lock()
 	hadConflict := directory.cache.conflictDeadlines[metaSlot] != 0
 	fs.mutex.Unlock()
-	if !hadConflict || fs.source.isNFS {
+	if !hadConflict || fs.source.isSharedWithNFS() {
 		return claimMeta(directory, access.ExclusiveMode())
 	}
 	entry := l.getLock(lockKey{directory, metaSlot})

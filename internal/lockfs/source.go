@@ -37,6 +37,8 @@ type source struct {
 	root       identity
 	device     uint64
 	isNFS      bool
+	// hasNFSClients is 1 once isSharedWithNFS holds for a source other than NFS. It is accessed atomically.
+	hasNFSClients uint32
 	// fileSystemType is as in /proc/mounts.
 	fileSystemType string
 	// pathInFileSystem starts at the root of the file system, or of the NFS server.

@@ -99,15 +99,27 @@ func (fs *fileSystem) handleCountedRequest(request fusedev.Request, buffer []byt
 	if fs.lostLocks.isRefusedOpen(request) {
 		return request.EncodeFailure(unix.EIO)
 	}
-	if request.IsChange() {
-		if !fs.monitor.changes.Begin() {
-			return request.EncodeFailure(unix.EIO)
-		}
-		defer fs.monitor.changes.End()
-		fs.advisory.record.negatedChangeCount.Add(-1)
-		defer fs.advisory.record.negatedChangeCount.Add(1)
+	if !request.IsChange() {
+		return fs.handleRequest(request, buffer)
 	}
-	return fs.handleRequest(request, buffer)
+	if fs.runChange(func() error {
+		reply = fs.handleRequest(request, buffer)
+		return nil
+	}) != nil {
+		return request.EncodeFailure(unix.EIO)
+	}
+	return reply
+}
+
+// runChange counts change as in progress, or fails if no change may begin.
+func (fs *fileSystem) runChange(change func() error) error {
+	if !fs.monitor.changes.Begin() {
+		return errLocksUnavailable
+	}
+	defer fs.monitor.changes.End()
+	fs.advisory.record.negatedChangeCount.Add(-1)
+	defer fs.advisory.record.negatedChangeCount.Add(1)
+	return change()
 }
 
 // waitForChanges returns once no change is in progress or can begin. It has no timeout, because a later daemon takes

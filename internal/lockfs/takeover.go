@@ -25,6 +25,8 @@ type predecessor struct {
 	inheritances []*loftlock.Inheritance
 	// isComparable is false if the process lacks the locks of sourceComparison.registerMount.
 	isComparable bool
+	// hasSourceType is false if it lacks the lock of registerSourceType.
+	hasSourceType bool
 }
 
 // dialPredecessor returns nil unless a process serves the mountpoint. It then resolves options.
@@ -121,6 +123,9 @@ func (r *tableRestorer) restoreSource() error {
 		isNFS: isNFSType(r.state.FileSystemType), fileSystemType: r.state.FileSystemType,
 		pathInFileSystem: r.state.PathInFileSystem,
 	}
+	if r.state.IsSharedWithNFS {
+		r.fs.source.recordNFSClients()
+	}
 	var err error
 	r.fs.monitor.counterDescriptor = r.getDescriptor(r.state.ChangeCounter)
 	r.fs.monitor.changes, err = mountlink.MapChangeCounter(r.fs.monitor.counterDescriptor)
@@ -159,6 +164,7 @@ func (r *tableRestorer) restoreSessions() error {
 	fs.lifecycle.setClient(r.inheritances[0].Client)
 	_, err = fs.declareLockspace(fs.lifetime)
 	r.isComparable = fs.newSourceComparison().registerMount(fs.lifetime) == nil
+	r.hasSourceType = fs.lockNFSClientResource(fs.lifetime) == nil
 	return errors.Join(err, fs.startSourceMonitor())
 }
 
@@ -203,6 +209,9 @@ func (r *tableRestorer) startServing() {
 	fs.gate.open()
 	if !r.isComparable {
 		go fs.gate.runTask(func() { _ = fs.newSourceComparison().registerMount(fs.lifetime) }) // It fails if the mount stops.
+	}
+	if !r.hasSourceType {
+		go fs.gate.runTask(func() { _ = fs.registerSourceType(fs.lifetime) }) // It fails if the mount stops.
 	}
 	for _, saved := range r.state.Nodes {
 		if saved.Size.Minimum != saved.Size.Maximum { // The predecessor may have scheduled this.

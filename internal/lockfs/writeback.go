@@ -45,6 +45,7 @@ func (c *pageCache) writePages(from caller, opened *handle, in *fuse.WriteIn, da
 		return 0, err
 	}
 	defer fs.discardOvertakenAttributes(opened.node)
+	defer fs.useDescriptors(opened.node)()
 	if err := writeStores(opened.descriptor, data, int64(in.Offset)); err != nil {
 		return 0, err
 	}

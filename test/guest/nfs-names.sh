@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Runs the mount's TestNamespace on NFS. One guest exports a directory, and has three clients of it.
+# Runs the mount's TestNamespace and TestSharedWithNFS on NFS. One guest exports a directory, and has three clients of it.
+# Both tests also run with the server's own disk as the first node's source.
 # Usage: test/guest/nfs-names.sh [NFS_VERSION...]. LOFTLOCK_BINARY replaces the binary that is built from the checkout.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -18,7 +19,8 @@ wait_for_guest 1
 
 run_in_guest 1 bash -es "$@" <<-'END'
 	cp /shared/{loftlock,lockfs.test} /usr/bin
-	mkdir -m 777 /export; echo '/export 198.51.100.0/24(rw,no_root_squash,no_subtree_check,async)' >/etc/exports
+	mkdir -m 777 /export /squashed
+	printf '%s 198.51.100.0/24(rw,%s,no_subtree_check,async)\n' /export no_root_squash /squashed root_squash >/etc/exports
 	printf '[nfsd]\ngrace-time=10\n' >>/etc/nfs.conf; systemctl restart nfs-server
 	# A network namespace and a host name make a separate client, whose delegations the server recalls.
 	for client in 1 2 3; do
@@ -29,14 +31,22 @@ run_in_guest 1 bash -es "$@" <<-'END'
 		ip -n client$client link set eth0 up
 	done
 	status=0
+	# run_test TEST_NAME EXPORT_NAME FIRST_SOURCE
+	run_test() {
+		echo "NFS $version, first source $3"
+		lockfs.test -test.run "$1" -test.v -namespace-binary /usr/bin/loftlock -exported-directory "/$2" \
+			-namespace-sources "$3,/nfs$version/${2}2,/nfs$version/${2}3" </dev/null || status=1
+	}
 	for version in "$@"; do
 		for client in 1 2 3; do
 			nsenter --net=/run/netns/client$client unshare --uts sh -c "hostname client$client &&
-				mount --mkdir -t nfs -o vers=$version,nolock 198.51.100.254:/export /nfs$version/$client"
+				mount --mkdir -t nfs -o vers=$version,nolock 198.51.100.254:/export /nfs$version/export$client &&
+				mount --mkdir -t nfs -o vers=$version,nolock 198.51.100.254:/squashed /nfs$version/squashed$client"
 		done
-		echo "NFS $version"
-		lockfs.test -test.run TestNamespace -test.v -namespace-binary /usr/bin/loftlock \
-			-namespace-sources "/nfs$version/1,/nfs$version/2,/nfs$version/3" </dev/null || status=1
+		run_test TestSharedWithNFS squashed "/nfs$version/squashed1"
+		run_test TestSharedWithNFS export /export
+		run_test TestNamespace export "/nfs$version/export1"
+		run_test TestNamespace export /export
 	done
 	exit $status
 END
