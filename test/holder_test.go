@@ -222,3 +222,34 @@ func TestUsersOfAMountHavePathsAndCanBeEvicted(t *testing.T) {
 	c.evict(1, loftlock.LockEntry{Node: 2, PID: int32(shell.Process.Pid)})
 	c.require(waiter.Wait())
 }
+
+func TestEvictKeepsTheLocksOfADescendantUntilItsWriterHasExited(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	frame, directory := newResource("/frame"), t.TempDir()
+	disk := faultydisk.Mount(t, directory+"/disk")
+	removeFault := sync.OnceFunc(disk.InjectFault(faultydisk.Fault{SyncDelay: time.Hour, IsUninterruptible: true}))
+	defer removeFault()
+	// The writer has no descriptor of either connection.
+	c.startScript(3, `exec "$LOFTLOCK" run --exact /job "$LOFTLOCK" run --exact /frame python3 -c "$0" "$1"`, `import subprocess, sys
+subprocess.run(["sh", "-c", "echo $$ >pid; exec dd if=pid of=disk/frame conv=fsync"], cwd=sys.argv[1])`, directory)
+	writerPID := c.waitForPID(directory + "/pid")
+	c.waitUntil("the writer waits for the disk", func() bool { return disk.CountDelayedSyncs() > 0 })
+	next := c.enqueue(1, frame, loftlock.EX)
+	eviction := c.startScript(2, `exec "$LOFTLOCK" evict --node 3 --pid "$0"`, fmt.Sprint(c.getLocks(1, newResource("/job")).Granted[0].PID))
+	c.waitUntil("the writer is killed", func() bool {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", writerPID))
+		pending := regexp.MustCompile(`ShdPnd:\s+(\w+)`).FindSubmatch(status)
+		if pending == nil {
+			t.Fatal("the writer has exited during its fsync")
+		}
+		signals, err := strconv.ParseUint(string(pending[1]), 16, 64)
+		return err == nil && signals>>(syscall.SIGKILL-1)&1 != 0
+	})
+	next.requireWaiting(500 * time.Millisecond)
+	removeFault()
+	if next.waitForGrant(); isProcessRunning(writerPID) {
+		t.Fatal("the writer runs at the next grant")
+	}
+	_ = eviction.Wait() // A busy machine can delay it beyond its answer.
+	c.lock(1, newResource("/job"), loftlock.EX)
+}

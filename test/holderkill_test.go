@@ -27,7 +27,7 @@ func TestHolderKillSparesAProcessWithAReusedPID(t *testing.T) {
 	t.Parallel()
 	process := startProcess(t, "/", "exec sleep 1000")
 	earlier := registry.Process{PID: process.PID, StartTicks: process.StartTicks - 1}
-	requireNoError(t, new(registry.HolderKill).Run(clustertest.NewContext(t), []registry.Session{{Process: earlier}}, nil))
+	requireNoError(t, new(registry.HolderKill).Run(clustertest.NewContext(t), []registry.Session{{Process: earlier}}, nil, listNoSessions))
 	if !process.IsRunning() {
 		t.Fatal("the later process was killed")
 	}
@@ -44,7 +44,7 @@ func TestHolderKillKeepsTheHolderUntilItsChildHasExited(t *testing.T) {
 	ctx, cancel := context.WithCancel(clustertest.NewContext(t))
 	defer cancel()
 	kill := new(registry.HolderKill)
-	result := startCall(func() error { return kill.Run(ctx, []registry.Session{{Process: holder}}, nil) })
+	result := startCall(func() error { return kill.Run(ctx, []registry.Session{{Process: holder}}, nil, listNoSessions) })
 	clustertest.WaitUntil(t, "the kill waits for the child", func() bool {
 		_, obstacle := kill.GetProgress()
 		return strings.Contains(obstacle, `("dd") is in uninterruptible sleep`)
@@ -57,3 +57,5 @@ func TestHolderKillKeepsTheHolderUntilItsChildHasExited(t *testing.T) {
 		t.Fatal("the holder runs after the kill")
 	}
 }
+
+func listNoSessions([]registry.Session) []registry.Session { return nil }

@@ -255,7 +255,7 @@ func (d *Daemon) killHolder(kill *registry.HolderKill, target *evictionTarget) e
 	}
 	// The second attempt kills the ancestors that the first has spared, if they have not ended.
 	for attempt := 0; attempt < 2 && len(target.sessions) > 0; attempt++ {
-		if err := kill.Run(d.ctx, target.sessions, listProtectedProcesses()); err != nil {
+		if err := kill.Run(d.ctx, target.sessions, listProtectedProcesses(), d.listOtherSessions); err != nil {
 			return err
 		}
 		if d.waitForRelease(target.clients) {

@@ -95,11 +95,29 @@ func (d *Daemon) killClients(sessions []registry.Session, listSocketUsers func(.
 	for _, process := range processes {
 		err = errors.Join(err, victims.AddProcess(process))
 	}
-	if err := errors.Join(err, victims.AddDescendants(ctx), victims.KillAll(ctx)); err != nil {
+	err = errors.Join(err, victims.AddDescendants(ctx))
+	if err := errors.Join(err, victims.KillDescendantsFirst(ctx, d.listOtherSessions(sessions))); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(sessions, func(session registry.Session) bool { return session.Socket.IsOpen() }) {
 		return errors.New("an unknown process has a client's connection")
 	}
 	return nil
+}
+
+// listOtherSessions returns the connections, also those of the previous daemon, apart from excluded. It runs outside the loop.
+func (d *Daemon) listOtherSessions(excluded []registry.Session) (sessions []registry.Session) {
+	_ = d.runInline(func() { // A stopped daemon releases no lock.
+		for c := range d.clients {
+			sessions = append(sessions, registry.Session{Process: c.getDisplayProcess(), Socket: c.socket})
+		}
+		for _, inherited := range d.replay.sessions {
+			sessions = append(sessions, inherited.Session)
+		}
+	})
+	return slices.DeleteFunc(sessions, func(session registry.Session) bool {
+		return slices.ContainsFunc(excluded, func(other registry.Session) bool {
+			return other.Process == session.Process && other.Socket == session.Socket
+		})
+	})
 }

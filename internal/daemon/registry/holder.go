@@ -2,7 +2,6 @@ package registry
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -45,8 +44,9 @@ func (k *HolderKill) setObstacle(describe func() string) {
 
 // Run kills the processes of sessions, those that share their connections, and the descendants of both. It spares the
 // ancestors of a session's running process, which can end by themselves as those of `loftlock run` do, and which keep its
-// locks until then. It waits until ctx ends. If it cannot stop all processes, it kills none.
-func (k *HolderKill) Run(ctx context.Context, sessions []Session, isProtected map[int]bool) error {
+// locks until then. It waits until ctx ends. If it cannot stop all processes, it kills none. It calls
+// listOtherSessions once they are stopped, for the further locks that they may have.
+func (k *HolderKill) Run(ctx context.Context, sessions []Session, isProtected map[int]bool, listOtherSessions func([]Session) []Session) error {
 	k.setObstacle(func() string { return "the search for its processes has not ended" })
 	victims := NewProcessSet(isProtected)
 	defer victims.Close()
@@ -65,22 +65,13 @@ func (k *HolderKill) Run(ctx context.Context, sessions []Session, isProtected ma
 			return err
 		}
 	}
-	others := slices.DeleteFunc(slices.Clone(victims.pids), func(pid int) bool { return slices.Contains(keepers, pid) })
-	for _, pids := range [][]int{others, keepers} {
-		for _, pid := range slices.Backward(pids) {
-			err = errors.Join(err, victims.sendSignal(pid, unix.SIGKILL))
-		}
-		for index := 0; index < len(pids) && err == nil; index++ {
-			k.setObstacle(func() string { return describeSurvivor(pids[index]) })
-			if err = victims.waitForExit(ctx, pids[index]); err == nil {
-				k.mutex.Lock()
-				k.killedPIDs = append(k.killedPIDs, pids[index])
-				k.mutex.Unlock()
-			}
-		}
-		if err != nil {
-			return err
-		}
+	err = victims.killInOrder(ctx, listOtherSessions(sessions), keepers, func(exitedPIDs []int, awaitedPID int) {
+		k.mutex.Lock()
+		defer k.mutex.Unlock()
+		k.killedPIDs, k.obstacle = append(k.killedPIDs, exitedPIDs...), func() string { return describeSurvivor(awaitedPID) }
+	})
+	if err != nil {
+		return err
 	}
 	k.setObstacle(nil)
 	return nil

@@ -168,16 +168,18 @@ func (s *ProcessSet) Close() (err error) {
 // waitForExit waits until all threads of member pid have exited, reaped or not.
 func (s *ProcessSet) waitForExit(ctx context.Context, pid int) error {
 	for {
-		request := []unix.PollFd{{Fd: int32(s.descriptors[pid]), Events: unix.POLLIN}}
-		readyCount, err := unix.Poll(request, int(exitPollInterval.Milliseconds()))
-		if readyCount > 0 || hasOnlyZombieThreads(pid) {
+		if s.pollExit(pid, exitPollInterval) {
 			return nil
 		}
-		if err == nil || errors.Is(err, unix.EINTR) {
-			err = ctx.Err()
-		}
-		if err != nil {
+		if err := ctx.Err(); err != nil {
 			return fmt.Errorf("process %d has not exited: %w", pid, err)
 		}
 	}
+}
+
+// pollExit reports whether member pid has exited within timeout.
+func (s *ProcessSet) pollExit(pid int, timeout time.Duration) bool {
+	request := []unix.PollFd{{Fd: int32(s.descriptors[pid]), Events: unix.POLLIN}}
+	readyCount, _ := unix.Poll(request, int(timeout.Milliseconds())) // The caller repeats it.
+	return readyCount > 0 || hasOnlyZombieThreads(pid)
 }

@@ -130,7 +130,7 @@ func ListSocketUsers(sessions ...Session) (users []Process) {
 	isSelected := map[string]bool{}
 	for _, session := range sessions {
 		if session.Socket.IsOpen() {
-			isSelected[fmt.Sprintf("socket:[%d]", session.Socket.Inode)] = true
+			isSelected[session.Socket.formatLink()] = true
 		}
 	}
 	if len(isSelected) == 0 {
@@ -138,16 +138,25 @@ func ListSocketUsers(sessions ...Session) (users []Process) {
 	}
 	for _, pid := range listPIDs() {
 		process, _ := IdentifyProcess(int32(pid))
-		directory := fmt.Sprintf("/proc/%d/fd/", pid)
-		entries, _ := os.ReadDir(directory) // The process has exited, or is hidden.
-		if process.PID != UnknownPID && slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-			target, _ := os.Readlink(directory + entry.Name()) // The descriptor has been closed.
-			return isSelected[target]
-		}) {
+		if process.PID != UnknownPID && slices.ContainsFunc(listDescriptorTargets(pid), func(target string) bool { return isSelected[target] }) {
 			users = append(users, process)
 		}
 	}
 	return users
+}
+
+// formatLink returns the target of a descriptor's link in /proc.
+func (s Socket) formatLink() string { return fmt.Sprintf("socket:[%d]", s.Inode) }
+
+// listDescriptorTargets returns the targets of the links in /proc for the descriptors of process pid.
+func listDescriptorTargets(pid int) (targets []string) {
+	directory := fmt.Sprintf("/proc/%d/fd/", pid)
+	entries, _ := os.ReadDir(directory) // The process has exited, or is hidden.
+	for _, entry := range entries {
+		target, _ := os.Readlink(directory + entry.Name()) // The descriptor has been closed.
+		targets = append(targets, target)
+	}
+	return targets
 }
 
 var errNoSocket = errors.New("the network namespace has no such socket")
