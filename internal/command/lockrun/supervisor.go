@@ -63,8 +63,13 @@ func runSupervisor(options Options, shared sharedConnection, control controlSock
 		options: options, shared: shared, control: control,
 		signals: make(chan controlPacket), frontendExited: make(chan struct{}), children: make(chan childEvent, 1),
 	}
-	// `loftlock locks` shows this name. Killing "loftlock" by name also misses it.
-	_ = os.WriteFile("/proc/self/comm", []byte("run:"+filepath.Base(options.Command[0])), 0)
+	// `loftlock locks` shows this name. Killing "loftlock" by name also misses it. A mount takes "run:" to mean that the lock
+	// outlasts all descendants.
+	prefix := "run:"
+	if options.ReleasesOnExit {
+		prefix = "run-o:"
+	}
+	_ = os.WriteFile("/proc/self/comm", []byte(prefix+filepath.Base(options.Command[0])), 0)
 	go s.receiveOwnSignals(catchSignals(), isForegroundJob())
 	go s.receiveRelayedSignals()
 
