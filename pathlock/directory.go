@@ -98,6 +98,6 @@ func (l *Lock) CoverDirectory(directory string) error {
 	state := readDirectoryState(covered.Path)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.flushers = append(l.flushers, state.publishChanges)
+	l.flushers = append(l.flushers, func(*recordLockIndex) error { return state.publishChanges() })
 	return nil
 }

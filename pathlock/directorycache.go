@@ -19,6 +19,8 @@ type directoryCache struct {
 	// listings serves the directories on listedDevice, which is zero or that of the last volume.
 	listings     *listingCache
 	listedDevice uint64
+	// recordLocks is set in a pass that revalidates files.
+	recordLocks *recordLockIndex
 }
 
 type volumeKey struct {

@@ -37,7 +37,7 @@ type Lock struct {
 
 	mutex sync.Mutex
 	// flushers write the holder's changes to a network file system before the release.
-	flushers     []func() error
+	flushers     []flusher
 	flushedPath  string
 	hasPublisher bool
 }
@@ -75,12 +75,12 @@ func (r *Resolution) pinPath() *inodePin {
 func (l *Lock) addFlushers() {
 	resolution := l.resolution
 	if resolution.volume.isCached && resolution.Path != l.flushedPath {
-		l.flushers = append(l.flushers, func() error { return flushFile(resolution.Path) })
+		l.flushers = append(l.flushers, func(recordLocks *recordLockIndex) error { return flushFile(resolution.Path, recordLocks) })
 		l.flushedPath, l.hasPublisher = resolution.Path, false
 	}
 	if resolution.volume.isNFS3 && l.isWriter && !l.hasPublisher {
 		state := readDirectoryState(resolution.directory)
-		l.flushers, l.hasPublisher = append(l.flushers, func() error { return resolution.publishEntry(state) }), true
+		l.flushers, l.hasPublisher = append(l.flushers, func(*recordLockIndex) error { return resolution.publishEntry(state) }), true
 	}
 }
 
@@ -341,7 +341,7 @@ func (l *Lock) modifyValues(modify func(*loftlock.Lock) error) error {
 }
 
 // Unlock writes the file's cached changes to a network file system, and then
-// releases the lock like [loftlock.Lock.Unlock], even if writing has failed.
+// releases the lock like [loftlock.Lock.Unlock], even if writing has failed. Writing waits for the end of a suspension.
 // Its error includes that of [Lock.CheckPath], unless a writer's path is itself a link whose new target has no other holder.
 // Unlike CheckPath, it also looks inside Loftlock mounts, for at most 500 ms.
 func (l *Lock) Unlock(ctx context.Context) error {
@@ -350,8 +350,12 @@ func (l *Lock) Unlock(ctx context.Context) error {
 	heldLocks.Delete(weak.Make(l))
 	l.watch.mutex.Lock()
 	l.pin.release()
-	l.pin = nil
+	l.pin, l.watch.isReleased = nil, true
 	l.watch.mutex.Unlock()
+	l.mutex.Lock()
+	l.flushers = nil // A repeated call must not write.
+	l.mutex.Unlock()
+	session.StartConfirmation(ctx)
 	return errors.Join(flushErr, pathErr, releaseLocks(ctx, l.client, slices.Concat(l.locks, l.guards.release(), l.intentions.release())))
 }
 
@@ -359,14 +363,9 @@ func (l *Lock) flushChanges(ctx context.Context) (flushErr error) {
 	l.mutex.Lock()
 	flushers := l.flushers
 	l.mutex.Unlock()
-	if len(flushers) > 0 {
-		// During a suspension the file may not be written.
-		flushErr = l.client.WaitUntilActive(ctx)
-	}
+	recordLocks := new(recordLockIndex)
 	for _, flush := range flushers {
-		if l.locks[0].Valid() {
-			flushErr = errors.Join(flushErr, flush())
-		}
+		flushErr = errors.Join(flushErr, flush.runWhenActive(ctx, l.client, recordLocks))
 	}
 	return flushErr
 }

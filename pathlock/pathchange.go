@@ -50,7 +50,8 @@ type pathWatch struct {
 	// clearedNames had no other holder. Later callers conflict with the lock's own names.
 	clearedNames []Name
 	// err is final.
-	err error
+	err        error
+	isReleased bool
 }
 
 // heldLocks has a weak.Pointer to each Lock that is not released.
@@ -117,7 +118,8 @@ func (l *Lock) checkPath(ctx context.Context, isRelease bool) error {
 	w := &l.watch
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.err != nil || !l.locks[0].Valid() {
+	// A suspension does not end the lock, and no later check follows that of the release.
+	if w.err != nil || w.isReleased || l.client.Err() != nil || !isRelease && !l.locks[0].Valid() {
 		return w.err
 	}
 	err := l.findPathChange(ctx, &w.outer)

@@ -34,7 +34,7 @@ type Set struct {
 	// intentionSequence is as in Lock.
 	intentionSequence uint64
 	// publishers make the changes to directories on NFS 3 visible.
-	publishers []func() error
+	publishers []flusher
 }
 
 // LockAll is [Acquire] for 1 to [loftlock.MaxSetSize] files, all or none, with the guarantees of [loftlock.Client.LockAll].
@@ -96,7 +96,7 @@ func (s *Set) prepareFiles(ctx context.Context, members []Member) {
 			}
 		}
 		if r.volume.isCached {
-			lock.flushers = append(lock.flushers, func() error { return flushFile(r.Path) })
+			lock.flushers = append(lock.flushers, func(recordLocks *recordLockIndex) error { return flushFile(r.Path, recordLocks) })
 		}
 		if r.volume.isNFS3 && lock.isWriter {
 			key := [2]string{r.directory, path.Dir(r.Path)}
@@ -105,7 +105,7 @@ func (s *Set) prepareFiles(ctx context.Context, members []Member) {
 	}
 	for key, writers := range writersByDirectory {
 		state := readDirectoryState(key[0])
-		s.publishers = append(s.publishers, func() error {
+		s.publishers = append(s.publishers, func(*recordLockIndex) error {
 			isReplaced := func(r *Resolution) bool { stat, _ := fetchAttributes(r.Path); return stat.Ino != r.file.number }
 			return writers[max(slices.IndexFunc(writers, isReplaced), 0)].publishEntry(state)
 		})
@@ -141,9 +141,7 @@ func (s *Set) Sequences() map[Name]uint64 {
 }
 
 // Valid reports whether every member is valid; see [Lock.Valid].
-func (s *Set) Valid() bool { return s.CheckPaths(context.Background()) == nil && s.isHeld() }
-
-func (s *Set) isHeld() bool { return s.distinct[0].Valid() }
+func (s *Set) Valid() bool { return s.CheckPaths(context.Background()) == nil && s.distinct[0].Valid() }
 
 // CheckPaths returns the first error of [Lock.CheckPath].
 func (s *Set) CheckPaths(ctx context.Context) error {
@@ -175,37 +173,37 @@ func (s *Set) Unlock(ctx context.Context) error {
 		heldLocks.Delete(weak.Make(lock))
 		lock.watch.mutex.Lock()
 		lock.pin.release()
-		lock.pin = nil
+		lock.pin, lock.watch.isReleased = nil, true
 		lock.watch.mutex.Unlock()
 	}
 	locks := slices.Clip(s.distinct)
 	for _, lock := range slices.Concat(s.guards.release(), s.intentions.release()) {
 		locks = append(locks, (*session.Lock)(lock))
 	}
+	session.StartConfirmation(ctx)
 	return errors.Join(flushErr, pathErr, (*session.Client)(s.client).UnlockAll(ctx, locks))
 }
 
 func (s *Set) flushFiles(ctx context.Context) error {
-	flushers := make([][]func() error, 0, len(s.files))
+	flushers := make([][]flusher, 0, len(s.files))
 	for _, lock := range s.files {
 		lock.mutex.Lock()
 		if len(lock.flushers) > 0 {
 			flushers = append(flushers, lock.flushers)
 		}
+		lock.flushers = nil // A repeated call of Unlock must not write.
 		lock.mutex.Unlock()
 	}
 	if len(flushers) == 0 {
 		return nil
 	}
 	var errs []error
+	recordLocks := new(recordLockIndex)
 	// The entries of a directory are published once the data of its files is written.
-	for _, phase := range [][]func() error{slices.Concat(flushers...), s.publishers} {
+	for _, phase := range [][]flusher{slices.Concat(flushers...), s.publishers} {
 		phaseErrors := make([]error, len(phase))
 		_ = forEachConcurrently(len(phase), func(_ *directoryCache, index int) error { // Each file is written.
-			// During a suspension the file may not be written.
-			if phaseErrors[index] = s.client.WaitUntilActive(ctx); s.isHeld() {
-				phaseErrors[index] = phase[index]()
-			}
+			phaseErrors[index] = phase[index].runWhenActive(ctx, s.client, recordLocks)
 			return nil
 		})
 		errs = append(errs, phaseErrors...)

@@ -22,7 +22,7 @@ func (s *Set) checkPathsForRelease(ctx context.Context) error {
 			return ctx.Err()
 		})
 	})
-	if err != nil || !s.isHeld() || !slices.Contains(isChanged, true) {
+	if err != nil || s.client.Err() != nil || !slices.Contains(isChanged, true) {
 		return nil //nolint:nilerr // The holder cannot use the paths either.
 	}
 	areNewFilesFree, errs := s.areFilesFree(ctx, newFiles), make([]error, len(s.files))

@@ -24,9 +24,10 @@ const (
 // A worker visits consecutive indexes with one cache, and stops at its first error.
 func forEachConcurrently(count int, visit func(cache *directoryCache, index int) error) error {
 	errs := make([]error, min(max(count/minFilesPerWorker, 1), maxWorkerCount))
-	listings := newListingCache(count)
+	listings, recordLocks := newListingCache(count), new(recordLockIndex)
 	runWorker := func(worker int) {
 		cache := newDirectoryCache(listings)
+		cache.recordLocks = recordLocks
 		for index := count * worker / len(errs); index < count*(worker+1)/len(errs) && errs[worker] == nil; index++ {
 			errs[worker] = visit(cache, index)
 		}
@@ -142,7 +143,7 @@ func (s *setRequest) resolveFile(ctx context.Context, cache *directoryCache, ind
 		return nil, err
 	}
 	if granted != nil && granted.volume.isCached {
-		if err := errors.Join(cache.revalidateDirectory(granted.directory), granted.revalidateFile()); err != nil {
+		if err := errors.Join(cache.revalidateDirectory(granted.directory), granted.revalidateFile(cache.recordLocks)); err != nil {
 			return nil, err
 		}
 	}

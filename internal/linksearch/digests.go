@@ -84,7 +84,8 @@ func (s Search) indexDirectory(directory string) map[string][]string {
 
 // ReadEntries is a Search.ReadDirectory for a path. One that is no directory has no entries.
 func ReadEntries(directoryPath string) (entries []string, isKnown bool) {
-	directory, err := os.OpenFile(directoryPath, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	// With these flags, a mount does not wait for an enforced lock.
+	directory, err := os.OpenFile(directoryPath, os.O_RDONLY|syscall.O_DIRECTORY|os.O_APPEND|syscall.O_DSYNC, 0)
 	if err == nil {
 		defer directory.Close()
 		entries, err = directory.Readdirnames(0)

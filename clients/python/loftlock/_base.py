@@ -219,6 +219,19 @@ class BaseLock(metaclass=_LockType):
         hold.poll_interval = self.poll_interval if poll_interval is None else poll_interval
         hold.cancel_check, hold.sent_request = cancel_check, sent_request
         try:
+            yield from self._acquire_hold(hold, async_owner or task, task)
+        except BaseException:  # An interrupt may have cut the first cleanup short.
+            hold.abandon()
+            self._record_outcome(owner or hold.thread, False)
+            raise
+        finally:
+            if self._pending_shared_hold is hold:
+                self._pending_shared_hold = None
+
+    def _acquire_hold(self, hold: Hold, entry: object, task: object) -> Steps[None]:
+        """Acquire and register `hold`, or enter the shared hold of another thread."""
+        options, owner, sent_request = self._options, hold.owner, hold.sent_request
+        try:
             connection = (
                 sent_request.connection if sent_request else find_connection(options.client)
             )
@@ -235,14 +248,10 @@ class BaseLock(metaclass=_LockType):
                 yield from hold.acquire(connection, self._resolve_name)
             yield from self._complete_acquisition(hold)
             self._record_outcome(owner or hold.thread, True)
-            self._register_hold(hold, async_owner or task)
+            self._register_hold(hold, entry)
         except BaseException:
             hold.abandon()
-            self._record_outcome(owner or hold.thread, False)
             raise
-        finally:
-            if self._pending_shared_hold is hold:
-                self._pending_shared_hold = None
 
     def _wait_for_shared_hold(
         self, connection: Connection, hold: Hold, task: object

@@ -6,13 +6,15 @@ import contextlib
 import errno
 import functools
 import os
+import re
 import stat
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from ._descriptors import open_above_streams
 from ._errors import StorageError
-from ._interrupts import reraise_interrupt
+from ._interrupts import reraise_interrupt, suppress_system_errors
+from ._volume import read_file
 
 MISSING_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG)
 # After these the caller cannot use the file, and so none of its caches.
@@ -22,6 +24,8 @@ AT_FDCWD = -100
 _AT_STATX_FORCE_SYNC = 0x2000
 _STATX_BASIC_STATS = 0x7FF
 _STATX_SIZE = 256
+# The device and inode of a record lock in a file of /proc/self/fdinfo.
+_RECORD_LOCK_PATTERN = rb"(?m)^lock:.* POSIX .* ([0-9a-f]+:[0-9a-f]+:\d+) "
 
 
 def revalidate_path(path: bytes) -> None:
@@ -30,19 +34,41 @@ def revalidate_path(path: bytes) -> None:
         _fetch_attributes(path)
 
 
-def revalidate_caches(directory: bytes | None, path: bytes) -> None:
+class RecordLockIndex:
+    """Finds the descriptors with POSIX record locks once, at its first use.
+
+    Closing any descriptor of a file ends the process's record locks on it. So such a file is
+    revalidated and written through the descriptor that has the locks.
+    """
+
+    _descriptors: dict[bytes, int] | None = None
+
+    def find_descriptor(self, file: os.stat_result) -> int | None:
+        """Return the descriptor that has a record lock on `file`."""
+        if self._descriptors is None:
+            self._descriptors = {}
+            for number in os.listdir("/proc/self/fdinfo"):
+                with suppress_system_errors():  # The descriptor has been closed.
+                    details = read_file(f"/proc/self/fdinfo/{number}")
+                    if match := re.search(_RECORD_LOCK_PATTERN, details):
+                        self._descriptors[match[1]] = int(number)
+        major, minor = os.major(file.st_dev), os.minor(file.st_dev)
+        return self._descriptors.get(b"%02x:%02x:%d" % (major, minor, file.st_ino))
+
+
+def revalidate_caches(directory: bytes | None, path: bytes, record_locks: RecordLockIndex) -> None:
     """Discard the stale entries of `directory`, and the stale attributes and data of `path`."""
     if directory:
         revalidate_path(directory)
     revalidate_path(path)
     with translate_errors("revalidate", path):
-        _use_regular_file(path, _discard_pages)
+        _use_regular_file(path, record_locks, _discard_pages)
 
 
-def flush_file(path: bytes) -> None:
+def flush_file(path: bytes, record_locks: RecordLockIndex) -> None:
     """Write the changes that any process of this machine has made to `path`."""
     with translate_errors("write the cached changes of", path):
-        _use_regular_file(path, os.fsync)
+        _use_regular_file(path, record_locks, os.fsync)
 
 
 @contextlib.contextmanager
@@ -82,13 +108,21 @@ def _discard_pages(descriptor: int) -> None:
         os.pread(descriptor, 1, os.fstat(descriptor).st_size)
     except OSError as error:
         reraise_interrupt(error)
-        if error.errno != errno.EBADF:
+        if error.errno not in (errno.EBADF, errno.EINVAL):  # It is write-only, or has O_DIRECT.
             raise
 
 
-def _use_regular_file(path: bytes, use: Callable[[int], None]) -> None:
-    if not stat.S_ISREG(os.stat(path).st_mode):
+def _use_regular_file(
+    path: bytes, record_locks: RecordLockIndex, use: Callable[[int], None]
+) -> None:
+    if not stat.S_ISREG((status := os.stat(path)).st_mode):
         return
+    if (descriptor := record_locks.find_descriptor(status)) is not None:
+        try:
+            return use(descriptor)
+        except OSError as error:
+            if error.errno != errno.EBADF:  # Otherwise another thread has closed it.
+                raise
     try:
         descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
     except PermissionError:

@@ -10,7 +10,7 @@ from typing import Any, Protocol, cast
 
 from . import _wire
 from ._clock import compute_deadline
-from ._coherence import flush_file
+from ._coherence import RecordLockIndex, flush_file
 from ._connection import CANCEL_TIMEOUT, TRY_TIMEOUT, Connection
 from ._directory import publish_entry
 from ._errors import LoftlockError, PathChangedError, SuspendedError, Timeout
@@ -185,29 +185,30 @@ class Grant:
             run_steps(self._check_other_holders(watch, names))
         return watch.change or watch.link_switch
 
+    def _list_sequences(self, names: list[ResourceName]) -> list[tuple[bytes, int]]:
+        """Return the text and the sequence number of each of `names` that the grant holds."""
+        pairs = zip(self._resolution.names, self._handles)
+        return [(name.name, handle.sequence) for name, handle in pairs if name in names]
+
     def _check_other_holders(self, watch: PathWatch, names: list[ResourceName]) -> Steps[None]:
         with mutex:
             grants = cast("list[Grant]", [grant for grant, _ in self._connection.list_holds()])
-        own_grants = {
-            (name.name, handle.sequence)
-            for grant in grants
-            for name, handle in zip(grant._resolution.names, grant._handles)
-            if name in names
-        }
+        own_grants = {pair for grant in grants for pair in grant._list_sequences(names)}
         yield from watch.check_other_holders(self._connection, names, self.mode, own_grants)
 
     def _check_path_before_release(self, may_wait: bool) -> Steps[str]:
         if not (watch := self._watch):
             return ""
         list_names = functools.partial(watch.list_unheld_names, self.mode.covers(Mode.CW))
-        if watch.may_block and self._has_lease():
+        is_held = not (self.is_released or self._connection.close_reason)  # even if suspended
+        if watch.may_block and is_held:
             names = yield self._options.create_call(list_names, is_shielded=True)
         else:
             names = [] if watch.may_block else list_names()
-        if may_wait and watch.enters_mount and self._connection.is_connected and self._has_lease():
+        if may_wait and watch.enters_mount and self._connection.is_connected and is_held:
             call = self._options.create_call(functools.partial(list_names, includes_mounts=True))
             names = yield OptionalCall(call, _MOUNT_CHECK_TIMEOUT)
-        if names and may_wait and self._has_lease():
+        if names and may_wait and is_held:
             yield from self._check_other_holders(watch, names)
         return watch.change
 
@@ -382,7 +383,7 @@ class Grant:
             if self.is_released or self.is_lost:
                 return
             time.sleep(_LEASE_POLL_INTERVAL)
-        flush_file(self._resolution.path)
+        flush_file(self._resolution.path, RecordLockIndex())
         if self._resolution.volume.is_nfs3 and self.mode.covers(Mode.CW):
             publish_entry(self._resolution)
 

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any, cast
 
 from . import _wire
 from ._client import create_locks_command, request_admin, request_range_conflicts
-from ._coherence import MISSING_ERRORS, revalidate_caches
+from ._coherence import MISSING_ERRORS, RecordLockIndex, revalidate_caches
 from ._connection import CANCEL_TIMEOUT, Connection, list_holds
 from ._directory import record_change_time
 from ._errors import (
@@ -295,7 +295,7 @@ class Hold:
 
     def _revalidate_caches(self) -> Steps[None]:
         if (resolution := self.resolution).volume.is_cached:
-            arguments = (resolution.directory, resolution.path)
+            arguments = (resolution.directory, resolution.path, RecordLockIndex())
             yield self._create_call(functools.partial(revalidate_caches, *arguments))
 
     def abandon(self, confirmation: Request | None = None) -> None:

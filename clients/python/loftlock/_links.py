@@ -106,7 +106,7 @@ class LinkSearch:
         with translate_errors("examine", path):
             index: dict[bytes, list[bytes]] = {}
             try:
-                for entry in os.listdir(path):
+                for entry in _read_entries(path):
                     index.setdefault(digest_component(entry), []).append(name + b"/" + entry)
             except OSError as error:
                 if error.errno not in (*MISSING_ERRORS, errno.ELOOP):
@@ -197,6 +197,15 @@ class LinkSearch:
             except UnavailableError:
                 self._get_remaining_time()
             yield Wait(self._connection, Request(), time.monotonic() + _RETRY_INTERVAL)
+
+
+def _read_entries(path: bytes) -> list[bytes]:
+    # With these flags, a mount does not wait for an enforced lock.
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_APPEND | os.O_DSYNC)
+    try:
+        return list(map(os.fsencode, os.listdir(descriptor)))
+    finally:
+        os.close(descriptor)
 
 
 def digest_component(component: bytes) -> bytes:

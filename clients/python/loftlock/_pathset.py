@@ -9,7 +9,7 @@ import os
 import stat
 from collections.abc import Sequence
 
-from ._coherence import MISSING_ERRORS, revalidate_caches, revalidate_path
+from ._coherence import MISSING_ERRORS, RecordLockIndex, revalidate_caches, revalidate_path
 from ._interrupts import reraise_interrupt, suppress_system_errors
 from ._nameset import RANK_INODE, RANK_RELATIVE, Key, get_rank
 from ._path import Resolution, ResourceName, resolve_path
@@ -236,5 +236,6 @@ def revalidate_files(files: list[SetFile]) -> None:
     cached_files = [file for file in files if file.template.volume.is_cached]
     for directory in {file.template.directory for file in cached_files}:
         revalidate_path(directory)
+    record_locks = RecordLockIndex()
     for file in cached_files:
-        revalidate_caches(None, file.get_destination())
+        revalidate_caches(None, file.get_destination(), record_locks)

@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, NoReturn
 
-from ._coherence import flush_file
+from ._coherence import RecordLockIndex, flush_file
 from ._connection import TRY_TIMEOUT, Connection
 from ._directory import publish_entry, record_change_time
 from ._errors import (
@@ -321,6 +321,11 @@ class SetGrant(Grant):
         keys = [(get_rank(name.name, flag), name.name, lockspace) for flag in (False, True)]
         return max(self._names.modes.get(key, Mode.NL) for key in keys)
 
+    def _list_sequences(self, names: list[ResourceName]) -> list[tuple[bytes, int]]:
+        texts = {name.name for name in names}
+        sequences = self._names.list_sequences().items()
+        return [(key[1], sequence) for key, sequence in sequences if key[1] in texts]
+
     def _set_value(self, value: bytes | None) -> NoReturn:
         raise ValueError(f"the set {self._name!r} has no value block")
 
@@ -410,6 +415,7 @@ class SetGrant(Grant):
     def _write_changes(self) -> None:
         """Write every file, and then publish each directory on NFS 3 once."""
         writers: dict[object, Resolution] = {}
+        record_locks = RecordLockIndex()
         for file in self._files:
             if not file.template.volume.is_cached:
                 continue
@@ -417,7 +423,7 @@ class SetGrant(Grant):
                 if self.is_released or self.is_lost:
                     return
                 time.sleep(_LEASE_POLL_INTERVAL)
-            flush_file(path := file.get_destination())
+            flush_file(path := file.get_destination(), record_locks)
             if file.template.volume.is_nfs3 and file.mode.covers(Mode.CW):
                 key, inode = (file.template.directory, os.path.dirname(path)), None
                 with contextlib.suppress(OSError):
@@ -444,7 +450,7 @@ class SetGrant(Grant):
         if any(file.template.volume.is_cached for file in self._files):
             yield self._options.create_call(self._write_changes, is_shielded=True)
         path_change = ""
-        if confirm and self._has_lease():
+        if confirm:
             path_change = yield from self._check_paths(is_release=True)
         is_lost = bool(self._connection.close_reason)
         self._forget()

@@ -16,6 +16,7 @@ from unittest import mock
 
 import loftlock
 from loftlock import FileLock, Lock, Mode, MultiLock, RangeOwner
+from loftlock._hold import Hold
 from loftlock._interrupts import defer_finalizers, is_mutex_owned
 
 from .cluster import REPOSITORY
@@ -93,6 +94,21 @@ class InterruptTest(ClusterTestCase):
             self.interrupt_repeatedly(error, use_lock, lambda: lock.release(force=True))
             grant.check_valid()
         self.assertFalse(self.is_available())
+
+    def test_interrupt_in_cleanup_after_timeout_leaves_no_intention(self):
+        directory = self.cluster.directory / "polled"
+        lock, abandon = FileLock(directory / "scene", 0, client=self.first), Hold.abandon
+        interrupts = [KeyboardInterrupt]
+
+        def interrupt_once(hold):
+            if interrupts:
+                raise interrupts.pop()
+            abandon(hold)
+
+        patch = mock.patch.object(Hold, "abandon", interrupt_once)
+        with FileLock(lock.lock_file, client=self.second), patch:
+            self.assertRaises(KeyboardInterrupt, lock.acquire)
+        wait_until(lambda: self.is_available(directory, FileLock, tree=True), "the tree is free")
 
     @unittest.expectedFailure  # See docs/known-issues.md.
     def test_interrupt_while_a_file_is_closed_reaches_the_program(self):

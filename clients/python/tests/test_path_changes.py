@@ -1,14 +1,19 @@
 import asyncio
 import contextlib
+import fcntl
 import os
 import resource
+import subprocess
+import sys
 import tempfile
 import unittest
 from pathlib import Path
+from unittest import mock
 
-from loftlock import AsyncFileLock, FileLock, PathChangedError
+from loftlock import AsyncFileLock, FileLock, MultiLock, PathChangedError
 
 from .support import ClusterTestCase, wait_until
+from .test_trees import pretend_mount
 
 
 class PathChangeTest(ClusterTestCase):
@@ -39,6 +44,32 @@ class PathChangeTest(ClusterTestCase):
         self.assertRaises(PathChangedError, lock.release)
         with FileLock("a/comp", 0, client=self.second):
             self.assertFalse(lock.is_locked)
+
+    def test_retargeted_link_is_reported_by_release_in_suspension(self):
+        for lock_type, name in ((FileLock, "current/comp"), (MultiLock, ["current/comp"])):
+            lock = lock_type(name, client=self.first)
+            lock.acquire()
+            target = "b" if os.readlink("current") == "a" else "a"
+            os.remove("current")
+            os.symlink(target, "current")
+            with mock.patch.object(type(lock.grant), "_has_lease", return_value=False):
+                self.assertRaises(PathChangedError, lock.release)
+
+    def test_own_set_is_no_other_holder(self):
+        with MultiLock(["b/comp"], client=self.first), FileLock("a/comp", client=self.first):
+            os.rename("a/comp", "b/comp")
+
+    def test_cache_coherence_keeps_record_lock(self):
+        is_free = "import fcntl; fcntl.lockf(open('a/comp', 'r+'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
+        with pretend_mount(self.root, b"nfs4 server:/show", 1), open("a/comp", "r+") as file:
+            fcntl.lockf(file, fcntl.LOCK_EX)
+            for lock_type, name in ((FileLock, "a/comp"), (MultiLock, ["a/comp"])):
+                with lock_type(name, client=self.first):
+                    pass
+            result = subprocess.run(
+                [sys.executable, "-c", is_free], capture_output=True, check=False
+            )
+        self.assertIn(b"BlockingIOError", result.stderr)
 
     def test_writer_may_switch_its_locked_link(self):
         with FileLock("current", client=self.first) as lock:

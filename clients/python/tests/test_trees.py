@@ -7,6 +7,7 @@ import unittest
 from unittest import mock
 
 from loftlock import DeadlockError, FileLock, Lock, Mode, MultiLock, StorageError, Timeout, _volume
+from loftlock._links import _read_entries
 
 from .cluster import get_binary
 from .support import TIMEOUT, ClusterTestCase, wait_until
@@ -253,6 +254,11 @@ class EnforcementTest(TreeTestCase):
         if not mount.stdout.readline().startswith(b"ready"):
             raise unittest.SkipTest("FUSE is not available")
         return mountpoint
+
+    def test_search_for_links_reads_enforced_directory(self):
+        self.hold(self.mounts[0] + "/shot", tree=True, enforce=True)
+        future = self.executor.submit(_read_entries, os.fsencode(self.mounts[1] + "/shot"))
+        self.assertEqual(future.result(TIMEOUT), [])
 
     def test_reader_waits_for_publish(self):
         written, read = (mount + "/shot/frame" for mount in self.mounts)
