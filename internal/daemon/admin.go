@@ -164,7 +164,6 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 		call.fail(wire.StatusInvalid, fmt.Errorf("invalid admin request: %w", err))
 		return
 	}
-	request.Name = resource.RemoveMountRoot(request.Name)
 	if request.IsOperatorCommand() {
 		log := d.logger.Info
 		if !c.isOperator {

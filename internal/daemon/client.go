@@ -36,6 +36,7 @@ type client struct {
 	proxy *proxy
 
 	version    uint16
+	pathLocks  pathLockHistory
 	hasHello   bool
 	isWatching bool
 	watchStart wire.WatchStart
@@ -105,6 +106,8 @@ func (c *client) handleRequest(request *wire.Request) {
 		c.handleRingRequest()
 	case c.resumption.phase != resumptionNone || request.Type == wire.RequestResume || request.Type == wire.RequestEndReplay:
 		c.handleResumptionRequest(request)
+	case c.isOutdatedPathLock(request):
+		c.failRequest(request.ID, wire.StatusInvalid, errOutdatedPathLock)
 	case request.Type == wire.RequestLock && c.daemon.drain.isDraining && c.isRefusedByDrain():
 		c.refuseLockForDrain(request.ID)
 	case request.Type == wire.RequestLock && c.daemon.terminator.startTime != 0 && c.token == 0 && c.heldCount == 0 && c.mount == nil:

@@ -37,35 +37,13 @@ type mountDevice struct {
 	deferredUnlocks []fusedev.Unlock
 }
 
-// takeDeviceDescriptors accepts a mount of a0055ae, which sends only the device. It substitutes an empty node table, and
-// a pipe that stays open until closeSubstitutes.
-func takeDeviceDescriptors(link *mountlink.Conn) (descriptors []int, closeSubstitutes func(), err error) {
-	if descriptors, err = link.TakeDescriptors(3); err == nil {
-		return descriptors, func() {}, nil
-	}
-	device, err := link.TakeDescriptor()
-	if err != nil {
-		return nil, nil, err
-	}
-	nodeTable, err := unix.MemfdCreate("loftlock-node-table", unix.MFD_CLOEXEC)
-	if err != nil {
-		return nil, nil, errors.Join(err, unix.Close(device))
-	}
-	var pipe [2]int
-	if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC); err != nil {
-		return nil, nil, errors.Join(err, unix.Close(device), unix.Close(nodeTable))
-	}
-	return []int{device, nodeTable, pipe[0]}, func() { _ = unix.Close(pipe[1]) }, nil
-}
-
 // receiveMountDevice takes the descriptors of a Device message from link.
 func receiveMountDevice(ctx context.Context, link *mountlink.Conn) (*mountDevice, error) {
-	descriptors, closeSubstitutes, err := takeDeviceDescriptors(link)
+	descriptors, err := link.TakeDescriptors(3)
 	if err != nil {
 		return nil, err
 	}
 	ctx, release := context.WithCancel(ctx)
-	context.AfterFunc(ctx, closeSubstitutes)
 	// A read from a blocking descriptor would not end when it is closed.
 	if err := errors.Join(unix.SetNonblock(descriptors[0], true), unix.SetNonblock(descriptors[2], true)); err != nil {
 		release()

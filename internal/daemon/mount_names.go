@@ -15,10 +15,7 @@ import (
 // listLiteralRoots returns the names after which c expects resource.MountRoot in the listing of filter. It also removes that
 // component from the filter's directories.
 func (c *client) listLiteralRoots(filter *wire.LockFilter) (roots [][]byte) {
-	for index, directory := range filter.Directories {
-		filter.Directories[index] = resource.RemoveMountRoot(directory)
-	}
-	if c.version >= wire.MountRootVersion || len(filter.KnownDirectories) > 0 || !filter.SelectsFamilies() {
+	if c.version >= wire.TreeVersion || len(filter.KnownDirectories) > 0 || !filter.SelectsFamilies() {
 		return nil
 	}
 	isFirst := true

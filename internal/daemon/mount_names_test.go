@@ -24,7 +24,7 @@ func TestListingHasMountRootForOlderClient(t *testing.T) {
 		expected []string
 	}{
 		"older client":      {4, []*mount{shared, newMount("other")}, literalNames},
-		"current client":    {wire.MountRootVersion, []*mount{shared}, names},
+		"current client":    {wire.TreeVersion, []*mount{shared}, names},
 		"both mount forms":  {4, []*mount{shared, newMount("mount")}, names},
 		"different sources": {4, []*mount{shared, newMount("mount", "path", "source/.")}, slices.Concat(literalNames[:2], names[2:])},
 	} {

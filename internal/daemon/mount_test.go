@@ -26,16 +26,15 @@ type testMount struct {
 	changes     *mountlink.ChangeCounter
 }
 
-// connectMount first sends each of messages with a FUSE device.
-func connectMount(t *testing.T, node *Daemon, messages ...mountlink.Message) *testMount {
+func connectMount(t *testing.T, node *Daemon) *testMount {
 	t.Helper()
-	connected := dialMount(t, node, messages...)
+	connected := dialMount(t, node)
 	connected.expectEvent(wire.EventWelcome)
 	return connected
 }
 
 // dialMount is connectMount without the wait for the welcome.
-func dialMount(t *testing.T, node *Daemon, messages ...mountlink.Message) *testMount {
+func dialMount(t *testing.T, node *Daemon) *testMount {
 	t.Helper()
 	socket, err := unixsocket.Dial(t.Context(), node.config.Socket.Path+mountlink.SocketSuffix)
 	checkError(t, err)
@@ -48,9 +47,6 @@ func dialMount(t *testing.T, node *Daemon, messages ...mountlink.Message) *testM
 	defer unix.Close(pair[1])
 	link, file := mountlink.NewConn(socket), os.NewFile(uintptr(pair[0]), "session")
 	defer file.Close()
-	for _, message := range messages {
-		checkError(t, link.Send(message, openDescriptor(t, "/dev/fuse", unix.O_RDWR)))
-	}
 	checkError(t, link.Send(mountlink.Message{Source: &mountlink.Source{}}, descriptor, openDescriptor(t, "/", unix.O_PATH)))
 	checkError(t, link.Send(mountlink.Message{Session: &mountlink.Session{ID: mountlink.IOSession}}, pair[1]))
 	connection, err := net.FileConn(file)
@@ -135,13 +131,6 @@ func TestExitedMountOfNetworkSourceNeedsFence(t *testing.T) {
 	if stopped, err := next.listStoppedIncarnations(), next.fencing.checkPredecessorStopped(); stopped != nil || err == nil {
 		t.Errorf("the stopped incarnations are %v, with error %v: expected none, and an error", stopped, err)
 	}
-}
-
-// The mount of a0055ae sends its device without a node table and an exit pipe.
-func TestReleasedMountOpensSessions(t *testing.T) {
-	t.Parallel()
-	node := startDaemons(t, createConfigs(t, 1))[0]
-	connectMount(t, node, mountlink.Message{Device: &mountlink.Device{}}).acquireLock("name")
 }
 
 func TestAdvisoryLocksOfAMountAreCharged(t *testing.T) {

@@ -3,14 +3,12 @@ package lockfs
 import (
 	"os"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/moby/sys/mountinfo"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
-	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
@@ -35,15 +33,6 @@ func TestSubdirectoryRoot(t *testing.T) {
 	if names := listNames(shared); len(names) == 0 || !slices.Equal(names, expectedNames) {
 		t.Errorf("a path has the names %v: expected %v, as without --allow-other", names, expectedNames)
 	}
-	// A client that does not know the root's name has it in these names.
-	lock, client := f.lockPath("missing/file"), clustertest.Dial(t, f.cluster, 2)
-	for _, name := range expectedNames {
-		literal := name.Resource(loftlock.Write)
-		literal.Name = strings.Replace(literal.Name, "/missing/", resource.MountRoot+"/missing/", 1)
-		_, err := client.TryLock(t.Context(), literal, loftlock.EX)
-		f.expectError("a try-lock of "+literal.Name, err, loftlock.ErrWouldBlock)
-	}
-	f.check(lock.Unlock(t.Context()))
 	f.writeFile(shared.getPath("file"), "old")
 	file := f.openFile(shared.getPath("file"), os.O_RDWR)
 	successor := f.startMount(1, shared.mountpoint, "--allow-other")

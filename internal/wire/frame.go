@@ -22,9 +22,9 @@ const (
 	timeoutVersion = 4
 	// fencingVersion is the first version whose EventWelcome has IsFencedByLease.
 	fencingVersion = 5
-	// MountRootVersion is the first version of which all clients omit resource.MountRoot from the names of paths.
-	MountRootVersion = 5
-	// RetiredClientVersion is the highest version of the clients whose path locks miss those of later ones. They are refused.
+	// TreeVersion is the first version of which all clients take the intention locks of their paths.
+	TreeVersion = 5
+	// RetiredClientVersion is refused, since its only clients miss other clients' locks on hard links.
 	RetiredClientVersion = 3
 )
 

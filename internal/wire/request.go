@@ -249,7 +249,7 @@ func (r *Request) Decode(body []byte) error {
 			r.Modes[kind] = resource.Mode(reader.ReadUint8())
 		}
 		r.Lockspace = reader.ReadBytes(int(reader.ReadUint8()))
-		r.Name = resource.RemoveMountRoot(reader.ReadBytes(reader.Len()))
+		r.Name = reader.ReadBytes(reader.Len())
 	case RequestConvert:
 		r.ID, r.Handle = reader.ReadUint32(), reader.ReadUint32()
 		r.readOptions(&reader, spareReplay)
