@@ -48,7 +48,7 @@ The first version asked only for entry names, and missed a holder whose director
 
 A lock that was granted between the queries and the rename resolved its path from the kernel's cache, and became a second holder. If one name has a holder, the mount now try-locks the
 other for the duration of the change. A try-lock that this fails would also fail after the rename. Doing so for every rename would fail the try-locks of unlocked files, so two locks that are both
-granted in that time remain a known issue.
+granted in that time remained a known issue, until [every rename locked both names](bug-locks-pass-running-rename.md).
 
 A `flock` checked its file's paths only before its request, unless that had to wait. A rename between the check and the grant then gave 12 overlaps with a path lock in 7,031 holds.
 It now checks again after the grant, unless the first result is still cached.

@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -105,12 +106,38 @@ type lockMerge struct {
 	mutex       sync.Mutex
 	selection   lockSelection
 	silentNodes []wire.SilentNode
+	// latestView is that of the best-informed node that has answered.
+	latestView viewPosition
+}
+
+// viewPosition orders the views, in each field by itself.
+type viewPosition struct {
+	Epoch         uint32 `json:"epoch,omitempty"`
+	WorkerVersion uint32 `json:"worker_version,omitempty"`
+}
+
+func (p viewPosition) join(other viewPosition) viewPosition {
+	return viewPosition{max(p.Epoch, other.Epoch), max(p.WorkerVersion, other.WorkerVersion)}
+}
+
+// getViewPosition needs Daemon.mutex.
+func (d *Daemon) getViewPosition() viewPosition {
+	if d.view == nil {
+		return viewPosition{}
+	}
+	return viewPosition{d.view.Epoch, d.view.Workers.Version()}
 }
 
 func (m *lockMerge) addMatches(matchCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.selection.matchCount += matchCount
+}
+
+func (m *lockMerge) addView(position viewPosition) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.latestView = m.latestView.join(position)
 }
 
 // addLock takes the next of the sorted locks of member or of its relay, and reports whether the later ones may still be needed.
@@ -157,17 +184,21 @@ func (l *lister) requestListing(call adminCall, request *wire.AdminRequest) {
 		return
 	}
 	filter.Limit = cmp.Or(filter.Limit, wire.DefaultListedCount)
+	if len(filter.KnownDirectories) > 0 && request.Node != 0 && d.view != nil && d.view.FindNode(request.Node) == nil {
+		call.finish(json.Marshal(wire.LockListing{})) // The node has left since the search for hard links began.
+		return
+	}
 	member := d.findMember(call, cmp.Or(request.Node, d.getNode()))
 	if member == nil {
 		return
 	}
-	members := d.listNodes()
+	members, position := d.listNodes(), new(d.getViewPosition())
 	if request.Node != 0 {
-		members = []view.Member{*member}
+		members, position = []view.Member{*member}, nil
 	}
 	roots, viewer := call.client.listLiteralRoots(filter), call.client.getViewer()
 	call.finishAsync(func(ctx context.Context) (any, error) {
-		listing, err := l.collectListing(ctx, members, filter)
+		listing, err := l.collectListing(ctx, members, position, filter)
 		if err == nil && filter.NeedsBlockers {
 			if l.addBlockers(ctx, listing.Locks); filter.ViewerID == nil {
 				l.addPathsOfBlockers(ctx, listing.Locks)
@@ -181,8 +212,9 @@ func (l *lister) requestListing(call adminCall, request *wire.AdminRequest) {
 	})
 }
 
+// collectListing asks members. If position is set, those are all of that view, and it also asks the later ones of which any node knows.
 func (l *lister) collectListing(
-	ctx context.Context, members []view.Member, filter *wire.LockFilter,
+	ctx context.Context, members []view.Member, position *viewPosition, filter *wire.LockFilter,
 ) (*wire.LockListing, error) {
 	select {
 	case l.mergeSlots <- struct{}{}:
@@ -191,10 +223,9 @@ func (l *lister) collectListing(
 		return nil, errors.New("the daemon is busy with other listings: try again")
 	}
 	merge := &lockMerge{selection: lockSelection{limit: filter.Limit}}
-	if parts := divideAmongRelays(members, l.daemon.getNode(), maxQueriedCount); parts != nil {
-		l.mergeRelayedLocks(ctx, merge, parts, filter)
-	} else {
-		l.mergeLocks(ctx, merge, members, filter)
+	l.mergeManyLocks(ctx, merge, members, filter)
+	if position != nil && position.join(merge.latestView) != *position {
+		l.mergeManyLocks(ctx, merge, l.waitForLaterMembers(ctx, merge, members), filter)
 	}
 	slices.SortStableFunc(merge.silentNodes, func(first, second wire.SilentNode) int {
 		return cmp.Compare(first.Node, second.Node)
@@ -203,6 +234,40 @@ func (l *lister) collectListing(
 	locks := merge.selection.sortLocks()
 	omittedCount := merge.selection.matchCount - len(locks)
 	return &wire.LockListing{Locks: locks, OmittedCount: omittedCount, SilentNodes: merge.silentNodes}, nil
+}
+
+// viewPollInterval separates the checks of waitForLaterMembers, which ends after viewTimeout.
+const viewPollInterval, viewTimeout = 10 * time.Millisecond, 10 * time.Second
+
+// waitForLaterMembers returns the nodes that asked lacks, once the view has reached merge.latestView. A worker learns of
+// another's join only with its next lease. After a timeout it reports this node as silent.
+func (l *lister) waitForLaterMembers(ctx context.Context, merge *lockMerge, asked []view.Member) (members []view.Member) {
+	d, isAsked := l.daemon, map[uint32]bool{}
+	for _, member := range asked {
+		isAsked[member.Node] = true
+	}
+	for startTime := time.Now(); ; time.Sleep(viewPollInterval) {
+		err := d.runInline(func() {
+			if position := d.getViewPosition(); position.join(merge.latestView) == position {
+				members = d.listNodes()
+			}
+		})
+		if members != nil {
+			return slices.DeleteFunc(members, func(member view.Member) bool { return isAsked[member.Node] })
+		} else if err != nil || ctx.Err() != nil || time.Since(startTime) > viewTimeout {
+			merge.addSilentNodes(wire.SilentNode{Node: d.getNode(), Error: "it has yet to learn of the latest members, whose locks may be missing"})
+			return nil
+		}
+	}
+}
+
+// mergeManyLocks is mergeLocks through relays if members are many.
+func (l *lister) mergeManyLocks(ctx context.Context, merge *lockMerge, members []view.Member, filter *wire.LockFilter) {
+	if parts := divideAmongRelays(members, l.daemon.getNode(), maxQueriedCount); parts != nil {
+		l.mergeRelayedLocks(ctx, merge, parts, filter)
+	} else {
+		l.mergeLocks(ctx, merge, members, filter)
+	}
 }
 
 // mergeLocks asks each of members for its own locks.

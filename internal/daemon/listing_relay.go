@@ -57,7 +57,7 @@ func (l *lister) mergeRelayedLocks(ctx context.Context, merge *lockMerge, parts 
 
 // relayListing calls sendAnswer with the merged locks of request.Members, unless ctx ends first.
 func (l *lister) relayListing(
-	ctx context.Context, request *remoteListing, sendAnswer func(matchCount int, locks []*wire.ListedLock, silentNodes []wire.SilentNode),
+	ctx context.Context, request *remoteListing, sendAnswer func(listingHeader, []*wire.ListedLock),
 ) {
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
@@ -69,5 +69,5 @@ func (l *lister) relayListing(
 	}
 	merge := &lockMerge{selection: lockSelection{limit: request.Filter.Limit}}
 	l.mergeLocks(ctx, merge, request.Members, &request.Filter)
-	sendAnswer(merge.selection.matchCount, merge.selection.sortLocks(), merge.silentNodes)
+	sendAnswer(listingHeader{MatchCount: merge.selection.matchCount, SilentNodes: merge.silentNodes, View: merge.latestView}, merge.selection.sortLocks())
 }

@@ -62,3 +62,25 @@ func TestRelayedListingHasEachLockOnceAndNamesSilentNodes(t *testing.T) {
 		t.Errorf("the listing has %v and %d matches, expected %v and 3", actual, merge.selection.matchCount, expected)
 	}
 }
+
+func TestListingFromOutdatedViewAsksLaterMembers(t *testing.T) {
+	nodes := startDaemons(t, createConfigs(t, 3))
+	for index, node := range nodes {
+		connectClient(t, node).acquireLock(fmt.Sprint("held-by-", index+1))
+	}
+	known := []view.Member{{Node: nodes[1].config.Node, Address: nodes[1].config.Address, Incarnation: nodes[1].incarnation}}
+	listing, err := nodes[0].lister.collectListing(t.Context(), known, &viewPosition{}, &wire.LockFilter{Limit: 10})
+	if err != nil || len(listing.Locks) != 3 || len(listing.SilentNodes) > 0 {
+		t.Errorf("the listing is %+v with error %v: expected the locks of 3 nodes", listing, err)
+	}
+}
+
+func TestSearchForHardLinksFindsNoLockOfDepartedNode(t *testing.T) {
+	family := [][]byte{[]byte("path/")}
+	var listing wire.LockListing
+	connectClient(t, startDaemons(t, createConfigs(t, 1))[0]).callAdmin(
+		wire.AdminRequest{Command: wire.AdminList, Node: 9, Filter: &wire.LockFilter{Directories: family, KnownDirectories: family}}, &listing)
+	if len(listing.Locks)+len(listing.SilentNodes)+listing.OmittedCount > 0 {
+		t.Errorf("the listing is %+v: expected an empty one", listing)
+	}
+}

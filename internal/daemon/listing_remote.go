@@ -37,6 +37,8 @@ type listingHeader struct {
 	LockCount   int               `json:"lock_count"`
 	Error       string            `json:"error,omitempty"`
 	SilentNodes []wire.SilentNode `json:"silent_nodes,omitempty"`
+	// View is the latest view of the sender and of those whose locks it relays.
+	View viewPosition `json:"view,omitzero"`
 }
 
 // idleTimeoutReader fails a Read that takes listingIdleTimeout.
@@ -70,6 +72,7 @@ func (l *lister) mergeRemoteLocks(
 	}
 	merge.addMatches(header.MatchCount)
 	merge.addSilentNodes(header.SilentNodes...)
+	merge.addView(header.View)
 	for range header.LockCount {
 		lock := new(wire.ListedLock)
 		if err := decoder.Decode(lock); err != nil || !merge.addLock(member, lock) {
@@ -100,10 +103,12 @@ func (l *lister) serveRemoteListing(ctx context.Context, conn *transport.Conn) {
 		l.sendHeartbeats(ctx, conn)
 		cancel()
 	}()
-	sendAnswer := func(matchCount int, locks []*wire.ListedLock, silentNodes []wire.SilentNode) {
+	sendAnswer := func(header listingHeader, locks []*wire.ListedLock) {
 		cancel()
 		<-heartbeatsEnded
-		err := encoder.Encode(listingHeader{MatchCount: matchCount, LockCount: len(locks), SilentNodes: silentNodes})
+		_ = l.daemon.runInline(func() { header.View = header.View.join(l.daemon.getViewPosition()) }) // A stopped daemon masters nothing.
+		header.LockCount = len(locks)
+		err := encoder.Encode(header)
 		for index := 0; index < len(locks) && err == nil; index++ {
 			// A receiver that has stalled must not keep the scan's slot.
 			err = cmp.Or(conn.SetWriteDeadline(time.Now().Add(listingIdleTimeout)), encoder.Encode(locks[index]))
@@ -113,7 +118,9 @@ func (l *lister) serveRemoteListing(ctx context.Context, conn *transport.Conn) {
 		l.relayListing(ctx, &request, sendAnswer)
 		return
 	}
-	err := l.scanLocks(ctx, &request.Filter, func(matchCount int, locks []*wire.ListedLock) { sendAnswer(matchCount, locks, nil) })
+	err := l.scanLocks(ctx, &request.Filter, func(matchCount int, locks []*wire.ListedLock) {
+		sendAnswer(listingHeader{MatchCount: matchCount}, locks)
+	})
 	if errors.Is(err, errReplaying) {
 		cancel()
 		<-heartbeatsEnded

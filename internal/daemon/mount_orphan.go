@@ -18,6 +18,9 @@ import (
 // openFileScanInterval separates the searches of /proc after an abort.
 const openFileScanInterval = 500 * time.Millisecond
 
+// originPollInterval separates the queries for the path locks on whose behalf an ended mount holds locks.
+const originPollInterval = 100 * time.Millisecond
+
 // checkEnd takes the mount's locks over once the daemon has read all that its process has sent.
 func (m *mount) checkEnd() {
 	if m.hasEnded || !m.isLinkClosed || m.daemon.ctx.Err() != nil { // A daemon that stops closes the link itself.
@@ -83,13 +86,21 @@ func (m *mount) releaseUnclaimedLocks() {
 
 func (m *mount) startWatchingHolders() {
 	d := m.daemon
-	if len(m.holders) == 0 {
+	watcher := &holderWatcher{mount: m, byNodeID: map[uint64][]mountlink.Holder{}, pids: m.listHolderPIDs()}
+	origins := map[mountlink.LockID]*mountlink.Origin{}
+	for lock, holder := range m.holders {
+		if holder.Origin != nil {
+			origins[lock] = holder.Origin
+		} else {
+			watcher.byNodeID[holder.Owner.NodeID] = append(watcher.byNodeID[holder.Owner.NodeID], holder)
+		}
+	}
+	if lockspace, node := string(m.Lockspace), d.getNode(); len(origins) > 0 {
+		d.goroutines.Go(func() { m.watchOrigins(node, lockspace, origins) })
+	}
+	if len(watcher.byNodeID) == 0 {
 		m.device.release()
 		return
-	}
-	watcher := &holderWatcher{mount: m, byNodeID: map[uint64][]mountlink.Holder{}, pids: m.listHolderPIDs()}
-	for _, holder := range m.holders {
-		watcher.byNodeID[holder.Owner.NodeID] = append(watcher.byNodeID[holder.Owner.NodeID], holder)
 	}
 	d.logger.Warn("a mount has ended; its advisory locks stay until their files are closed",
 		"mountpoint", m.Mountpoint, "lock_count", len(m.holders), "pids", watcher.pids)
@@ -99,6 +110,31 @@ func (m *mount) startWatchingHolders() {
 		m.device.watchUnlocks(watcher.handleUnlock)
 		watcher.scanOpenFiles(d.ctx)
 	}()
+}
+
+// watchOrigins releases each lock of origins once its process has given up that name. It runs outside the loop.
+func (m *mount) watchOrigins(node uint32, lockspace string, origins map[mountlink.LockID]*mountlink.Origin) {
+	d := m.daemon
+	for len(origins) > 0 && d.ctx.Err() == nil {
+		isHolding := map[int32]bool{} // One query for each such process suffices, since the order is random.
+		for lock, origin := range origins {
+			if isHolding[origin.PID] {
+				continue
+			}
+			dump, err := d.lister.waitForDump(d.ctx, blockerQuery{lockspace: lockspace, name: string(origin.Name), kind: origin.Kind})
+			isHolding[origin.PID] = err != nil || dump.OmittedCount > 0 || slices.ContainsFunc(dump.Granted, func(holder wire.LockEntry) bool {
+				return holder.Node == node && (holder.PID == origin.PID || holder.Sequence == 0)
+			})
+			if !isHolding[origin.PID] {
+				delete(origins, lock)
+				_ = d.runInline(func() { m.releaseHolder(lock) }) // A stopped daemon has no locks.
+			}
+		}
+		select {
+		case <-time.After(originPollInterval):
+		case <-d.ctx.Done():
+		}
+	}
 }
 
 // listHolderPIDs returns the processes that took the advisory locks.

@@ -62,10 +62,24 @@ func (s Search) ListHolders(ctx context.Context, filter loftlock.LockFilter) ([]
 }
 
 func (s Search) listOldHolders(ctx context.Context, filter loftlock.LockFilter) ([]loftlock.ListedLock, error) {
+	locks, err := s.listOldLocks(ctx, filter)
+	if err != nil {
+		return nil, fmt.Errorf("search for locks on the file's other hard links: %w", err)
+	}
+	return slices.DeleteFunc(locks, func(lock loftlock.ListedLock) bool { return lock.IsWaiting }), nil
+}
+
+// ListAllLocks returns every holder and waiter that matches filter and that the caller may see. It waits while a node is silent.
+func ListAllLocks(ctx context.Context, client *loftlock.Client, filter loftlock.LockFilter) ([]loftlock.ListedLock, error) {
+	return Search{Client: client, ChangeTime: time.Now()}.listOldLocks(ctx, filter)
+}
+
+// listOldLocks returns the waiters, and the holders that can be older than ChangeTime.
+func (s Search) listOldLocks(ctx context.Context, filter loftlock.LockFilter) ([]loftlock.ListedLock, error) {
 	filter.Limit = maxListedCount
 	listing, err := s.listLocks(ctx, filter)
 	if err != nil {
-		return nil, fmt.Errorf("search for locks on the file's other hard links: %w", err)
+		return nil, err
 	}
 	minAge := time.Since(s.ChangeTime) - maxClockOffset
 	isYoungHolder := func(lock loftlock.ListedLock) bool {
@@ -73,15 +87,13 @@ func (s Search) listOldHolders(ctx context.Context, filter loftlock.LockFilter) 
 	}
 	// A listing omits its youngest holders.
 	if listing.OmittedCount == 0 || s.MayBeIncomplete || slices.ContainsFunc(listing.Locks, isYoungHolder) {
-		return slices.DeleteFunc(listing.Locks,
-			func(lock loftlock.ListedLock) bool { return lock.IsWaiting || isYoungHolder(lock) }), nil
+		return slices.DeleteFunc(listing.Locks, isYoungHolder), nil
 	}
 	if filter.Node != 0 && max(filter.PartCount, 1) < wire.MaxPartCount {
 		return s.listHoldersByPart(ctx, filter, 1+listing.OmittedCount/max(len(listing.Locks), 1))
 	}
 	if filter.Node != 0 {
-		return nil, fmt.Errorf("%w: node %d has too many path locks to search for those on the file's other hard links",
-			loftlock.ErrUnavailable, filter.Node)
+		return nil, fmt.Errorf("%w: node %d has too many path locks to list them", loftlock.ErrUnavailable, filter.Node)
 	}
 	return s.listHoldersByNode(ctx, filter)
 }
@@ -124,7 +136,7 @@ func (s Search) listHoldersByPart(ctx context.Context, filter loftlock.LockFilte
 	partCount := max(filter.PartCount, 1)
 	filter.PartCount = min(partCount<<bits.Len(uint(overflowFactor)), wire.MaxPartCount)
 	for ; filter.PartIndex < filter.PartCount; filter.PartIndex += partCount {
-		holders, err := s.listOldHolders(ctx, filter)
+		holders, err := s.listOldLocks(ctx, filter)
 		if err != nil {
 			return nil, err
 		}
@@ -143,7 +155,7 @@ func (s Search) listHoldersByNode(ctx context.Context, filter loftlock.LockFilte
 			continue
 		}
 		filter.Node = node.Node
-		holders, err := s.listOldHolders(ctx, filter)
+		holders, err := s.listOldLocks(ctx, filter)
 		if err != nil {
 			return nil, err
 		}

@@ -53,7 +53,6 @@ func (t *advisoryTable) changeFlock(ctx context.Context, request advisoryRequest
 	held := state.lock
 	t.mutex.Unlock()
 	request.needsPathCheck, request.job = new(atomic.Bool), newJobScope(fs, request)
-	request.job.releaseProxy(request.node)
 	var err error
 	if request.resource, err = request.job.resolveResource(ctx, request.resource); err != nil {
 		return err

@@ -200,18 +200,18 @@ func (t *advisoryTable) takeFlock(state *advisoryLock) *loftlock.Lock {
 	defer t.mutex.Unlock()
 	lock := state.lock
 	if lock != nil {
-		t.sendForget(state, lock)
+		state.session.sendForget(lock)
 		state.lock, state.heldCount, state.requestedMode = nil, 0, loftlock.NoMode
 		t.heldCount--
 	}
 	return lock
 }
 
-// sendForget undoes sendRetain. The caller holds the mutex.
-func (t *advisoryTable) sendForget(state *advisoryLock, lock *loftlock.Lock) {
-	forgotten := mountlink.LockID{Session: state.session.ID, Handle: lock.Handle()}
-	delete(state.session.holders, lock)
-	_ = state.session.link.Send(mountlink.Message{Forget: &forgotten}) // It fails if that daemon has exited.
+// sendForget undoes sendRetain. The caller holds advisoryTable.mutex.
+func (s *session) sendForget(lock *loftlock.Lock) {
+	forgotten := mountlink.LockID{Session: s.ID, Handle: lock.Handle()}
+	delete(s.holders, lock)
+	_ = s.link.Send(mountlink.Message{Forget: &forgotten}) // It fails if that daemon has exited.
 }
 
 // sendRetain makes the daemon keep lock if this process ends. The caller holds the mutex.

@@ -126,15 +126,19 @@ func (s *session) hasFailed() bool {
 	}
 }
 
-// waitUntilActive waits until the session is connected and the node is not suspended.
-func (s *session) waitUntilActive(ctx context.Context) error {
+func (s *session) waitUntilConnected(ctx context.Context) error {
 	select {
 	case <-s.connected:
+		return s.err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if s.err != nil {
-		return s.err
+}
+
+// waitUntilActive waits until the session is connected and the node is not suspended.
+func (s *session) waitUntilActive(ctx context.Context) error {
+	if err := s.waitUntilConnected(ctx); err != nil {
+		return err
 	}
 	return s.client.WaitUntilActive(ctx)
 }
@@ -232,6 +236,7 @@ func (fs *fileSystem) runQuery(ctx context.Context, query func() error) error {
 		return ctx.Err()
 	}
 	for {
+		fs.counters.queryCount.Add(1)
 		if err := query(); !errors.Is(err, loftlock.ErrUnavailable) {
 			return err
 		}
@@ -244,6 +249,8 @@ func (fs *fileSystem) runQuery(ctx context.Context, query func() error) error {
 // counters are reported to the daemon.
 type counters struct {
 	requestCount, lockWaitCount, conflictCount atomic.Uint64
+	// queryCount counts each batch of queries for the holders of locks once.
+	queryCount atomic.Uint64
 	// lockWaitTime and lastUseTime are in nanoseconds, the latter of boot time.
 	lockWaitTime, lastUseTime atomic.Int64
 	lastThreadID              atomic.Uint32

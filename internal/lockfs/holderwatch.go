@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 )
 
 // The intervals between the queries for the end of a watched holder, while a request waits for its proxy and otherwise.
@@ -19,6 +21,10 @@ type holderWatch struct {
 	proxied loftlock.Resource
 	// A request of a holder's own job ends the proxy if it conflicts with yieldMode.
 	yieldMode loftlock.Mode
+	// requeue, if it is set, is called instead, provided that no other job waits.
+	requeue func(context.Context)
+	// maxGrantTime is the latest boot time that the age of a converted origin can give for its grant, or zero if none is converted.
+	maxGrantTime time.Duration
 	// blocked has a value once the proxy has blocked a request.
 	blocked chan struct{}
 
@@ -51,12 +57,14 @@ func (w *holderWatch) addOrigins(origins []accesslock.JobLock) (isAdded bool) {
 // notifyOfBlocking is an option for the request of proxied.
 func (w *holderWatch) notifyOfBlocking() loftlock.Option {
 	w.blocked = make(chan struct{}, 1)
-	return loftlock.OnBlocking(func(*loftlock.Lock, loftlock.Mode) {
-		select {
-		case w.blocked <- struct{}{}:
-		default:
-		}
-	})
+	return loftlock.OnBlocking(func(*loftlock.Lock, loftlock.Mode) { w.signalBlocking() })
+}
+
+func (w *holderWatch) signalBlocking() {
+	select {
+	case w.blocked <- struct{}{}:
+	default:
+	}
 }
 
 // pollHolder calls release, which must end ctx, once the proxy is not needed.
@@ -88,15 +96,17 @@ func (w *holderWatch) isNeeded(ctx context.Context, isBlocking bool) bool {
 
 // mayBeHeld reports whether the holder may still have origin. If isBlocking, it is also false if the holder's own job is next.
 func (w *holderWatch) mayBeHeld(ctx context.Context, origin accesslock.JobLock, isBlocking bool) bool {
+	queryTime := boottime.Now()
 	dump, err := w.fs.queryLocks(ctx, origin.Resource)
-	if err != nil || dump.DemotedNode != 0 {
+	expected := origin.Holder
+	if err != nil || !linksearch.HasAllHolders(dump) && !linksearch.HasLocalHolders(dump, expected.Node) {
 		return true
 	}
-	expected := origin.Holder
 	if !slices.ContainsFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
-		// An up-conversion raises the sequence number. With the same mode, a higher one is taken for the process's next lock.
-		isConverted := holder.Sequence > expected.Sequence && holder.Mode != expected.Mode
-		return holder.Node == expected.Node &&
+		// An up-conversion raises the sequence number and keeps the age. The process's next lock has a new age.
+		isConverted := w.maxGrantTime != 0 && holder.Sequence > expected.Sequence &&
+			(holder.WasReplayed || queryTime-time.Duration(holder.AgeSeconds)*time.Second <= w.maxGrantTime)
+		return holder.Node == expected.Node && (holder.Mode != loftlock.NL || expected.Mode == loftlock.NL) &&
 			(holder.Sequence == 0 || holder.PID == expected.PID && (holder.Sequence == expected.Sequence || isConverted))
 	}) {
 		return false
@@ -107,7 +117,15 @@ func (w *holderWatch) mayBeHeld(ctx context.Context, origin accesslock.JobLock, 
 	if dump, err = w.fs.queryLocks(ctx, w.proxied); err != nil || len(dump.Waiting) == 0 {
 		return true
 	}
-	next := dump.Waiting[0]
-	return !next.Mode.ConflictsWith(w.yieldMode) || next.Node != expected.Node || next.PID != expected.PID &&
-		(next.Node != w.fs.client.Node() || !slices.Contains(listProcesses(uint32(next.PID)), expected.PID))
+	isOfOtherJob := func(waiter loftlock.LockEntry) bool {
+		return waiter.Node != expected.Node || waiter.PID != expected.PID &&
+			(waiter.Node != w.fs.client.Node() || !slices.Contains(listProcesses(uint32(waiter.PID)), expected.PID))
+	}
+	if w.requeue == nil {
+		return !dump.Waiting[0].Mode.ConflictsWith(w.yieldMode) || isOfOtherJob(dump.Waiting[0])
+	}
+	if dump.DemotedNode == 0 && dump.OmittedCount == 0 && !slices.ContainsFunc(dump.Waiting, isOfOtherJob) {
+		w.requeue(ctx)
+	}
+	return true
 }

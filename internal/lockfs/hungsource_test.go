@@ -32,6 +32,8 @@ type storageLink struct {
 	writeGate sync.RWMutex
 	// lateRenames, if set, gets the result of each rename that has continued after the death of its caller, as on NFS.
 	lateRenames atomic.Pointer[chan fuse.Status]
+	// afterLookup, if set, is called once, before the reply to the next lookup.
+	afterLookup atomic.Pointer[func()]
 }
 
 func passGate(gate *sync.RWMutex) {
@@ -61,7 +63,11 @@ func (l *storageLink) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName,
 
 func (l *storageLink) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	passGate(&l.queryGate)
-	return l.RawFileSystem.Lookup(cancel, in, name, out)
+	status := l.RawFileSystem.Lookup(cancel, in, name, out)
+	if callback := l.afterLookup.Swap(nil); callback != nil {
+		(*callback)()
+	}
+	return status
 }
 
 func (l *storageLink) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {

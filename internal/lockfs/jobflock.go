@@ -42,13 +42,3 @@ func (s jobScope) resolveResource(ctx context.Context, target loftlock.Resource)
 	}
 	return target, nil
 }
-
-// releaseProxy ends the proxy that the mount holds on target for an enclosing job, which would fail a try-lock.
-func (s jobScope) releaseProxy(target *node) {
-	if s.fs == nil {
-		return
-	}
-	if proxy := s.fs.findProxy(target); proxy != nil && s.isEnclosingJob(proxy.Holder) {
-		proxy.release()
-	}
-}

@@ -1,34 +1,38 @@
 package lockfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"path"
 	"slices"
-	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
-	clientsession "github.com/lofthouse-pictures/loftlock/internal/client/session"
+	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 // A change of names can bring one file under two path locks, or take a file from under the only name that its holder
-// has for it. The mount refuses the first with EBUSY. For the second it takes the file's flock resource on the holder's
-// behalf (journal/path-changes.md).
+// has for it. The mount refuses the first with EBUSY. For the second it takes another name on behalf of a holder on its
+// own node, and refuses otherwise (journal/path-changes.md).
 
 // pathChange is one check. Its methods need the locks of the change, which keep path lookups of other nodes waiting.
 type pathChange struct {
 	fs   *fileSystem
-	ctx  context.Context
 	from caller
 	// guarded is nil for a new symbolic link.
 	guarded *guardedChange
-	// changeLocks are held until the change has ended.
-	changeLocks []*loftlock.Lock
+	// processes caches the result of listProcesses.
+	processes []int32
+
+	// The fields below belong to one attempt.
+	changeLocks
 	// proxies are taken before the change, and abandoned if it fails.
 	proxies []*proxyLock
 	// outdated has the proxies that the change makes unnecessary.
@@ -44,52 +48,73 @@ type move struct {
 	replaced *node
 }
 
+// errUncovered refuses a change that would take a file from its writer. That may only be between two of its names.
+var errUncovered = fmt.Errorf("the writer of a path lacks a name of the file: %w", unix.EBUSY)
+
+// maxAttemptDelay bounds the time between two attempts of a change.
+const maxAttemptDelay = 100 * time.Millisecond
+
 // run calls change unless one of moves, or the removal of one of removed, would give a file two holders.
 // Elements of removed may be nil.
 func (c *pathChange) run(moves []move, removed []*node, change func() error) (err error) {
 	fs := c.fs
-	if len(moves) == 0 && !slices.ContainsFunc(removed, func(target *node) bool { return isSymlink(target) || fs.findProxy(target) != nil }) {
+	if len(moves) == 0 && !slices.ContainsFunc(removed, func(target *node) bool { return isSymlink(target) || len(fs.proxies.listOfFile(target)) > 0 }) {
 		return change()
 	}
 	ctx, cancel := c.from.newContext(fs.lifetime, false)
 	defer cancel()
-	c.ctx = ctx
+	for startTime, delay := time.Now(), pathPollInterval; ; delay = min(2*delay, maxAttemptDelay) {
+		c.changeLocks, c.proxies, c.outdated = newChangeLocks(ctx, fs), nil, nil
+		err = c.checkChange(moves, removed)
+		if err == nil {
+			break
+		}
+		if c.endAttempt(false); ctx.Err() != nil {
+			return context.Cause(ctx)
+		} else if !errors.Is(err, unix.EBUSY) || !c.hasDoubt && (!errors.Is(err, errUncovered) || time.Since(startTime) > pathAcquisitionTimeout) {
+			return err
+		}
+		if sleepContext(ctx, delay/2+rand.N(delay/2)) != nil {
+			return context.Cause(ctx)
+		}
+	}
+	err = change()
 	for _, target := range removed {
-		if isSymlink(target) && err == nil {
-			err = c.checkSymlinkRemoval(target)
+		var stat unix.Statx_t
+		if proxies := fs.proxies.listOfFile(target); len(proxies) > 0 && (readStat(target.descriptor, "", &stat) != nil || stat.Nlink == 0) {
+			c.outdated = append(c.outdated, proxies...)
+		}
+	}
+	c.endAttempt(err == nil)
+	return err
+}
+
+func (c *pathChange) checkChange(moves []move, removed []*node) error {
+	for _, target := range removed {
+		if !isSymlink(target) {
+			continue
+		} else if err := c.checkSymlinkRemoval(target); err != nil {
+			return err
 		}
 	}
 	for _, next := range moves {
-		if err == nil {
-			err = c.checkMove(next)
-		}
-		if err == nil {
-			err = c.guarded.coverMove(ctx, next)
-		}
-	}
-	if err == nil {
-		err = change()
-	} else if ctx.Err() != nil {
-		err = context.Cause(ctx)
-	}
-	for _, lock := range c.changeLocks {
-		_ = lock.Unlock(ctx) // It is released in any case.
-	}
-	for _, proxy := range c.proxies {
-		proxy.start(err == nil)
-	}
-	for _, target := range removed {
-		var stat unix.Statx_t
-		if proxy := fs.findProxy(target); proxy != nil && (readStat(target.descriptor, "", &stat) != nil || stat.Nlink == 0) {
-			c.outdated = append(c.outdated, proxy)
+		if err := c.checkMove(next); err != nil {
+			return err
+		} else if err := c.guarded.coverMove(c.ctx, next); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+func (c *pathChange) endAttempt(isApplied bool) {
+	c.unlockAll()
+	c.fs.startProxies(c.proxies, isApplied)
 	for _, proxy := range c.outdated {
-		if err == nil {
+		if isApplied {
 			proxy.release()
 		}
 	}
-	return err
 }
 
 // applyBesidePathLocks is apply within pathChange.run.
@@ -119,67 +144,8 @@ func (c *pathChange) addLink(file *node, name entryName, change func() error) er
 
 func isSymlink(target *node) bool { return target != nil && target.fileType == unix.S_IFLNK }
 
-// listPathHolders returns the holders of each of targets, apart from those in NL unless the kind is Open. If a silent master hides
-// them, it returns one without a process.
-func (c *pathChange) listPathHolders(targets ...loftlock.Resource) ([][]loftlock.LockEntry, error) {
-	dumps, err := c.queryResources(targets)
-	holders := make([][]loftlock.LockEntry, len(targets))
-	for index, dump := range dumps {
-		if err == nil && dump.DemotedNode != 0 && dump.DemotedNode == dump.MasterNode { // Only a request can tell.
-			if err = c.probeResource(targets[index]); errors.Is(err, loftlock.ErrWouldBlock) {
-				dump.Granted, err = []loftlock.LockEntry{{Mode: loftlock.EX}}, nil
-			}
-		}
-		holders[index] = slices.DeleteFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
-			return holder.Mode == loftlock.NL && targets[index].Kind != loftlock.Open || isChangeLock(holder)
-		})
-	}
-	return holders, err
-}
-
-// queryResources sends its queries in one write. The dump of a name that no lock can have is empty.
-func (c *pathChange) queryResources(targets []loftlock.Resource) (dumps []loftlock.LockDump, err error) {
-	err = c.fs.runQuery(c.ctx, func() error {
-		dumps = make([]loftlock.LockDump, len(targets))
-		var calls []clientsession.AdminCall
-		for index, target := range targets {
-			if target.Name != "" && len(target.Name) <= loftlock.MaxNameLength {
-				calls = append(calls, clientsession.AdminCall{Answer: &dumps[index], Command: wire.AdminRequest{
-					Command: wire.AdminLocks, Lockspace: []byte(target.Lockspace), Name: []byte(target.Name), Kind: clientsession.Kind(target.Kind).ToProtocol(),
-				}})
-			}
-		}
-		return (*clientsession.Client)(c.fs.client).CallAdminBatch(c.ctx, calls...)
-	})
-	return dumps, err
-}
-
-func (c *pathChange) probeResource(target loftlock.Resource) error {
-	lock, err := lockWithRetry(c.ctx, c.fs.client, target, loftlock.EX, tryOptions...)
-	if err != nil {
-		return err
-	}
-	return lock.Unlock(c.ctx)
-}
-
 func (c *pathChange) getResource(name string, kind loftlock.Kind) loftlock.Resource {
 	return loftlock.Resource{Lockspace: c.fs.lockspace, Name: name, Kind: kind}
-}
-
-// getEntryResource has no name for the zero entryName.
-func (c *pathChange) getEntryResource(name entryName) loftlock.Resource {
-	if name.parent == nil {
-		return loftlock.Resource{}
-	}
-	return c.getResource(formatEntryName(name.parent.inode, name.name), loftlock.Write)
-}
-
-// getPathResource has no name for the zero entryName.
-func (c *pathChange) getPathResource(name entryName) loftlock.Resource {
-	if name.parent == nil {
-		return loftlock.Resource{}
-	}
-	return c.getResource(c.getPathNames(name)[1], loftlock.Write)
 }
 
 // getPathNames returns the names of the path of name in both families.
@@ -190,44 +156,68 @@ func (c *pathChange) getPathNames(name entryName) []string {
 	return []string{pathFamily + pathInMount, sourceFamily + path.Join("/", c.fs.source.pathInFileSystem, pathInMount)}
 }
 
-// listHoldersBelow returns the holders of the intention locks of name: CR for a reader, and PR for a writer.
-func (c *pathChange) listHoldersBelow(name entryName) ([]loftlock.LockEntry, error) {
-	var targets []loftlock.Resource
-	for _, pathName := range c.getPathNames(name) {
-		targets = append(targets, c.getResource(resource.FormatTreeName(pathName), loftlock.Open))
-	}
-	holders, err := c.listPathHolders(targets...)
-	// The other modes are those of tree locks, which also hold the entry.
-	return slices.DeleteFunc(slices.Concat(holders...), func(holder loftlock.LockEntry) bool {
-		return holder.PID != 0 && holder.Mode != loftlock.CR && holder.Mode != loftlock.PR
-	}), err
-}
-
 // isOwn reports whether holder is the caller's process or one of its ancestors.
 func (c *pathChange) isOwn(holder loftlock.LockEntry) bool {
-	return holder.Node == c.fs.client.Node() && slices.Contains(listProcesses(c.from.threadID), holder.PID)
+	if c.processes == nil {
+		c.processes = listProcesses(c.from.threadID)
+	}
+	return holder.Node == c.fs.client.Node() && slices.Contains(c.processes, holder.PID)
 }
 
 func (c *pathChange) isSameJob(first, second loftlock.LockEntry) bool {
 	return first.PID != 0 && first.Node == second.Node && first.PID == second.PID || c.isOwn(first) && c.isOwn(second)
 }
 
+// hasConflict reports whether one of first conflicts with one of second that belongs to another job.
+func (c *pathChange) hasConflict(first, second []loftlock.LockEntry) bool {
+	return slices.ContainsFunc(first, func(holder loftlock.LockEntry) bool {
+		return slices.ContainsFunc(second, func(other loftlock.LockEntry) bool {
+			return holder.Mode.ConflictsWith(other.Mode) && !c.isSameJob(holder, other)
+		})
+	})
+}
+
 // checkSymlinkRemoval admits only a writer's change of the link that is the last component of its path.
 func (c *pathChange) checkSymlinkRemoval(link *node) error {
 	target := c.getResource(resource.FormatLinkName(link.inode), loftlock.Open)
-	holders, err := c.listPathHolders(target)
-	if err != nil || len(holders[0]) == 0 {
+	if err := c.lockOrList(target); err != nil {
 		return err
 	}
+	if _, isListed := c.dumps[target]; !isListed { // Such a writer holds NL, which only a dump shows.
+		if err := c.queryDumps([]loftlock.Resource{target}); err != nil {
+			return err
+		} else if dump := c.dumps[target]; dump.DemotedNode != 0 || dump.OmittedCount > 0 {
+			c.addUnknownHolder(target)
+		}
+	}
+	holders := c.dumps[target].Granted
+	if len(holders) == 0 {
+		return nil
+	}
 	// Beside that writer, the other holders of the last component are waiters.
-	index := slices.IndexFunc(holders[0], func(holder loftlock.LockEntry) bool { return holder.Mode == loftlock.NL && c.isOwn(holder) })
-	if index < 0 || slices.ContainsFunc(holders[0], func(holder loftlock.LockEntry) bool { return holder.Mode == loftlock.PR }) {
+	index := slices.IndexFunc(holders, func(holder loftlock.LockEntry) bool { return holder.Mode == loftlock.NL && c.isOwn(holder) })
+	if index < 0 || slices.ContainsFunc(holders, func(holder loftlock.LockEntry) bool {
+		return holder.Mode == loftlock.PR || holder == unknownHolder && c.granted[target] == nil
+	}) {
 		return unix.EBUSY
 	}
-	return c.guarded.coverRemovedSymlink(c.ctx, link, accesslock.JobLock{Resource: target, Holder: holders[0][index]})
+	return c.guarded.coverRemovedSymlink(c.ctx, link, accesslock.JobLock{Resource: target, Holder: holders[index]})
 }
 
-// checkMove repeats its check while the locks on the two names change.
+// pathKinds has the kinds of a path lock, which are independent of each other.
+var pathKinds = []loftlock.Kind{loftlock.Write, loftlock.Meta, loftlock.Open}
+
+// lockedPath has the names by which a path lock holds one entry. One whose directory was missing lacks the entry name, and one
+// whose directory has been renamed the path. The zero value stands for no entry.
+type lockedPath struct{ entryName, pathName string }
+
+func (c *pathChange) getLockedPath(name entryName) lockedPath {
+	if name.parent == nil {
+		return lockedPath{}
+	}
+	return lockedPath{formatEntryName(name.parent.inode, name.name), c.getPathNames(name)[1]}
+}
+
 func (c *pathChange) checkMove(m move) error {
 	if m.destination.parent == nil && m.file.isDirectory() {
 		hasOwnAnchor, err := c.checkAnchors(m.source)
@@ -236,237 +226,224 @@ func (c *pathChange) checkMove(m move) error {
 		}
 		return c.guarded.coverRemovedDirectory(c.ctx, m.source, m.file)
 	}
-	for attemptCount := 1; ; attemptCount++ {
-		if err := c.compareHolders(m, attemptCount < maxComparisonCount); !errors.Is(err, errNewHolder) {
-			return err
+	isSymlinkMove := m.file == nil || isSymlink(m.file)
+	source, destination := c.getLockedPath(m.source), c.getLockedPath(m.destination)
+	if isSymlinkMove {
+		source = lockedPath{}
+	} else if m.source.parent == nil { // A link does not say from which name it is made.
+		c.fs.mutex.Lock()
+		lastName := entryName{m.file.parent, m.file.name}
+		c.fs.mutex.Unlock()
+		source = c.getLockedPath(lastName)
+	}
+	var targets []loftlock.Resource
+	for _, name := range []string{source.entryName, source.pathName, destination.entryName, destination.pathName} {
+		for _, kind := range pathKinds {
+			targets = append(targets, c.getResource(name, kind))
 		}
 	}
-}
-
-// compareHolders returns errNewHolder only if mayRepeat.
-func (c *pathChange) compareHolders(m move, mayRepeat bool) error {
-	// A holder whose directory was missing lacks the entry, and one whose directory has been renamed the path.
-	targets := []loftlock.Resource{
-		c.getEntryResource(m.destination), c.getPathResource(m.destination), c.getEntryResource(m.source), c.getPathResource(m.source),
-	}
-	holders, err := c.listPathHolders(targets...)
-	if err != nil {
+	if err := c.lockOrList(targets...); err != nil {
 		return err
 	}
-	arriving, leaving := mergeHolders(holders[0], holders[1]), mergeHolders(holders[2], holders[3])
-	isArrivingAtPath, leftName := len(holders[1]) > 0, targets[2]
-	if len(holders[2]) == 0 {
-		leftName = targets[3]
-	}
-	if m.file == nil || isSymlink(m.file) {
-		return c.checkSymlinkArrival(m, arriving)
-	}
-	if m.file.isDirectory() {
+	if isSymlinkMove {
+		return c.checkSymlinkArrival(m, destination)
+	} else if m.file.isDirectory() {
 		if err := c.checkDirectoryMove(m); err != nil {
 			return err
 		}
 	}
-	if len(arriving)+len(leaving) == 0 {
-		return nil
-	}
-	flock := c.fs.locks.getResource(flockFamily, m.file, loftlock.Write)
-	if holders, err = c.listPathHolders(flock); err != nil {
-		return err
-	}
-	fileHolders, proxy := holders[0], c.fs.findProxy(m.file)
-	if proxy != nil {
-		fileHolders = []loftlock.LockEntry{proxy.Holder}
-	}
-	if arriving, err = c.removeWaiters(arriving, m.replaced); err != nil {
-		return err
-	}
-	if leaving, err = c.removeWaiters(leaving, m.file); err != nil {
-		return err
-	}
-	for _, first := range arriving {
-		if slices.ContainsFunc(slices.Concat(leaving, fileHolders), func(second loftlock.LockEntry) bool {
-			return first.Mode.ConflictsWith(second.Mode) && !c.isSameJob(first, second)
-		}) {
-			return unix.EBUSY
-		}
-	}
-	if mayRepeat && m.destination.parent != nil {
-		var err error
-		if present := slices.Concat(leaving, fileHolders); !isArrivingAtPath && len(arriving) == 0 {
-			err = c.lockOtherName(targets[1], present)
-		} else if len(present) == 0 && (m.source.parent != nil || isArrivingAtPath) { // Otherwise the proxy below holds flock.
-			err = c.lockOtherName(flock, arriving)
-		}
-		if err != nil {
+	for _, kind := range pathKinds {
+		if err := c.compareHolders(m, kind, source, destination); err != nil {
 			return err
 		}
-	}
-	switch {
-	case proxy != nil && len(arriving) > 0: // The holder has the new path, and would take the proxy for another holder.
-		c.outdated = append(c.outdated, proxy)
-	case len(fileHolders) > 0:
-	case len(arriving) == 0:
-		return c.addProxy(m.file.inode, leftName, leaving)
-	case m.source.parent == nil && !isArrivingAtPath: // The search for hard links misses a holder whose directory has been renamed.
-		return c.addProxy(m.file.inode, targets[0], arriving)
 	}
 	return nil
 }
 
-// A path lock that is granted between the queries and the change can still see the old state of its path. So if only one
-// of the two names has holders, the change holds the other one as they would.
-
-// maxComparisonCount ends the repetitions for a name whose holders come and go, or are hidden by a silent master.
-const maxComparisonCount = 4
-
-var errNewHolder = errors.New("a lock was granted after the query")
-
-// changeLabels mark a lock of lockOtherName, which is no path lock.
-var changeLabels, _ = loftlock.NewLabels(map[string]string{"mount": "rename"}) // They are valid.
-
-func isChangeLock(holder loftlock.LockEntry) bool { return holder.Labels == changeLabels }
-
-// lockOtherName keeps the locks that would conflict with holders away from target.
-func (c *pathChange) lockOtherName(target loftlock.Resource, holders []loftlock.LockEntry) error {
-	mode := loftlock.NL
-	for _, holder := range holders {
-		mode = mode.Join(holder.Mode)
-	}
-	if mode == loftlock.NL || len(target.Name) > loftlock.MaxNameLength {
-		return nil
-	}
-	lock, err := lockWithRetry(c.ctx, c.fs.client, target, mode, loftlock.NoWait(), loftlock.IgnoreWaiters(), loftlock.WithLabels(changeLabels))
-	switch {
-	case errors.Is(err, loftlock.ErrWouldBlock):
-		return errNewHolder
-	case errors.Is(err, errors.ErrUnsupported): // The connection was made by, or to, a release without labels.
-		return nil
-	case err == nil:
-		c.changeLocks = append(c.changeLocks, lock)
-	}
-	return err
+// pathHolder is a holder of one or both names of a lockedPath.
+type pathHolder struct {
+	loftlock.LockEntry
+	// heldName is the name of LockEntry.
+	heldName string
+	hasPath  bool
 }
 
-// mergeHolders adds the holders of a second name that do not hold the first.
-func mergeHolders(first, second []loftlock.LockEntry) []loftlock.LockEntry {
-	second = slices.Clone(second)
-	for _, holder := range first {
-		second = removeMatchingHolder(second, holder)
+// listPathHolders returns the holders of locked, except those that wait for the entry or for file, which may be nil. They
+// resolve their paths again.
+func (c *pathChange) listPathHolders(locked lockedPath, kind loftlock.Kind, file *node) (holders []pathHolder, err error) {
+	entry := c.getResource(locked.entryName, kind)
+	ofEntry, ofPath := c.getHolders(entry), c.getHolders(c.getResource(locked.pathName, kind))
+	for _, waiter := range c.dumps[entry].Waiting {
+		ofPath = removeMatchingHolder(ofPath, waiter)
 	}
-	return slices.Concat(first, second)
-}
-
-// removeWaiters removes the holders of an entry that wait for its file, which may be nil. They resolve their paths again.
-func (c *pathChange) removeWaiters(holders []loftlock.LockEntry, file *node) ([]loftlock.LockEntry, error) {
+	for _, holder := range ofEntry {
+		previousCount := len(ofPath)
+		ofPath = removeMatchingHolder(ofPath, holder)
+		holders = append(holders, pathHolder{holder, locked.entryName, len(ofPath) < previousCount})
+	}
+	for _, holder := range ofPath {
+		holders = append(holders, pathHolder{holder, locked.pathName, true})
+	}
 	if len(holders) == 0 || file == nil {
 		return holders, nil
 	}
-	dump, err := c.fs.queryLocks(c.ctx, c.fs.locks.getResource(flockFamily, file, loftlock.Write))
-	for _, waiter := range dump.Waiting {
-		holders = removeMatchingHolder(holders, waiter)
+	flock := c.getResource(formatFlockName(file.inode), kind)
+	err = c.lockOrList(flock)
+	for _, waiter := range c.dumps[flock].Waiting {
+		if index := slices.IndexFunc(holders, func(holder pathHolder) bool { return isSameRequest(holder.LockEntry, waiter) }); index >= 0 {
+			holders = slices.Delete(holders, index, index+1)
+		}
 	}
 	return holders, err
 }
 
-// checkSymlinkArrival admits a symbolic link only at a path that no lock traverses, and that only the caller's job holds.
-func (c *pathChange) checkSymlinkArrival(m move, arriving []loftlock.LockEntry) error {
-	below, err := c.listHoldersBelow(m.destination)
-	if err == nil {
-		arriving, err = c.removeWaiters(arriving, m.replaced)
+func getLockEntries(holders []pathHolder) (entries []loftlock.LockEntry) {
+	for _, holder := range holders {
+		entries = append(entries, holder.LockEntry)
 	}
-	if err == nil && (len(below) > 0 || slices.ContainsFunc(arriving, func(holder loftlock.LockEntry) bool { return !c.isOwn(holder) })) {
+	return entries
+}
+
+// compareHolders checks the move of a file or directory for the locks of one kind.
+func (c *pathChange) compareHolders(m move, kind loftlock.Kind, source, destination lockedPath) error {
+	leaving, leavingErr := c.listPathHolders(source, kind, m.file)
+	arriving, arrivingErr := c.listPathHolders(destination, kind, m.replaced)
+	if err := errors.Join(leavingErr, arrivingErr); err != nil || len(leaving)+len(arriving) == 0 {
+		return err
+	}
+	var stat unix.Statx_t
+	if err := readStatWithFlags(m.file.descriptor, "", c.fs.source.getStatFlags(), &stat); err != nil {
+		return err
+	}
+	isLink, hasOtherLinks := m.source.parent == nil, stat.Nlink > 1 && !m.file.isDirectory()
+	flock := c.getResource(formatFlockName(m.file.inode), kind)
+	fileNames := []loftlock.Resource{flock}
+	if hasOtherLinks && len(arriving) > 0 {
+		links, err := c.findLinks(kind, map[uint64]string{m.file.inode: source.entryName}, time.Unix(stat.Ctime.Sec, 0))
+		if err != nil {
+			return err
+		}
+		fileNames = append(fileNames, links(m.file.inode)...)
+	}
+	if isLink && stat.Nlink != 1 { // The last name may be outdated. A writer with a second link has its path or flock.
+		leaving = nil
+	}
+	if err := c.lockOrList(fileNames...); err != nil {
+		return err
+	}
+	c.attributeFlocks(m.file, c.dumps[flock].Granted)
+	if c.hasConflict(getLockEntries(arriving), slices.Concat(getLockEntries(leaving), c.getHolders(fileNames...))) {
 		return unix.EBUSY
 	}
-	return err
+	// The search for hard links finds a holder only by its path.
+	var uncovered []pathHolder
+	if isLink || hasOtherLinks {
+		uncovered = slices.DeleteFunc(slices.Clone(arriving), func(holder pathHolder) bool { return holder.hasPath })
+	}
+	switch {
+	case isLink:
+		uncovered = append(uncovered, slices.DeleteFunc(leaving, func(holder pathHolder) bool { return holder.hasPath && holder.LockEntry != unknownHolder })...)
+	case len(uncovered) == 0 && slices.ContainsFunc(getLockEntries(arriving), isWriter): // The job passes the file to another of its locks.
+		c.outdated = append(c.outdated, slices.DeleteFunc(c.fs.proxies.listOfFile(m.file), func(proxy *proxyLock) bool { return proxy.Kind != kind })...)
+	default:
+		uncovered = append(uncovered, leaving...)
+	}
+	return c.coverWriters(m.file, flock, uncovered)
 }
 
-// checkAnchors refuses to take a directory from another job's tree lock or enforced lock at or below it.
-func (c *pathChange) checkAnchors(directory entryName) (hasOwnAnchor bool, err error) {
-	var anchors []loftlock.Resource
-	for _, pathName := range c.getPathNames(directory) {
-		anchors = append(anchors, c.getResource(resource.FormatTreeName(pathName), loftlock.Write))
-	}
-	holders, err := c.listPathHolders(anchors...)
-	if err == nil && slices.ContainsFunc(slices.Concat(holders...), func(holder loftlock.LockEntry) bool { return !c.isOwn(holder) }) {
-		return false, unix.EBUSY
-	}
-	return len(slices.Concat(holders...)) > 0, err
-}
-
-// checkDirectoryMove compares the locks below the two paths.
-func (c *pathChange) checkDirectoryMove(m move) error {
-	if _, err := c.checkAnchors(m.source); err != nil {
-		return err
-	}
-	leaving, err := c.listHoldersBelow(m.source)
-	if err != nil || len(leaving) == 0 {
-		return err
-	}
-	arriving, err := c.listHoldersBelow(m.destination)
-	for _, first := range arriving {
-		if slices.ContainsFunc(leaving, func(second loftlock.LockEntry) bool {
-			return (first.Mode != loftlock.CR || second.Mode != loftlock.CR) && !c.isSameJob(first, second)
-		}) {
-			return unix.EBUSY
-		}
-	}
-	nodes := map[uint32]bool{}
-	for _, holder := range leaving {
-		if err == nil && holder.Mode == loftlock.PR && !nodes[holder.Node] {
-			nodes[holder.Node], err = true, c.coverMovedFiles(m.source, holder.Node)
-		}
-	}
-	return err
-}
-
-// maxListedCount is the highest value of loftlock.LockFilter.Limit.
-const maxListedCount = 4096
-
-// coverMovedFiles adds a proxy for each file that a client of node has locked below directory, unless the holder's entry
-// name still covers it. That fails for a file with several links, whose holders are searched by their paths.
-func (c *pathChange) coverMovedFiles(directory entryName, node uint32) error {
-	var listing loftlock.LockListing
-	pathName := c.getPathNames(directory)[1]
-	if err := c.fs.runQuery(c.ctx, func() (err error) {
-		listing, err = c.fs.client.ListLocks(c.ctx, loftlock.LockFilter{
-			Node: node, Lockspace: c.fs.lockspace, Kind: new(loftlock.Write), Directories: []string{pathName}, Limit: maxListedCount,
-		})
-		return err
-	}); err != nil {
-		return err
-	}
-	for _, held := range listing.Locks {
-		var stat unix.Statx_t
-		relativePath, isBelow := strings.CutPrefix(held.Name, pathName)
-		if held.IsWaiting || !isBelow || readStat(directory.parent.descriptor, directory.name+relativePath, &stat) != nil ||
-			stat.Mode&unix.S_IFMT == unix.S_IFDIR {
-			continue
-		}
-		var parent unix.Statx_t
-		if stat.Nlink == 1 && readStat(directory.parent.descriptor, path.Dir(directory.name+relativePath), &parent) == nil {
-			holders, err := c.listPathHolders(c.getResource(formatEntryName(parent.Ino, path.Base(relativePath)), loftlock.Write))
-			if err != nil {
-				return err
-			} else if len(holders[0]) > 0 {
-				continue
+// attributeFlocks gives each of holders that is a flock of this mount the process that has opened the file, if that belongs to the
+// caller's job. The process that has called flock(2) may have exited, as flock(1) does with a descriptor.
+func (c *pathChange) attributeFlocks(file *node, holders []loftlock.LockEntry) {
+	fs, handleIDs := c.fs, map[uint64]uint64{}
+	fs.advisory.mutex.Lock()
+	if locked := fs.advisory.files[file]; locked != nil {
+		for _, state := range locked.locks {
+			if state.lock != nil {
+				handleIDs[state.lock.Sequence()] = state.handleID
 			}
 		}
-		if err := c.addProxy(stat.Ino, c.getResource(held.Name, loftlock.Write), []loftlock.LockEntry{held.LockEntry}); err != nil {
+	}
+	fs.advisory.mutex.Unlock()
+	for index, holder := range holders {
+		fs.mutex.Lock()
+		opened := fs.handles[handleIDs[holder.Sequence]]
+		fs.mutex.Unlock()
+		if opened == nil || holder.Node != fs.client.Node() {
+			continue
+		}
+		if holder.PID = listProcessesOfThreads([]uint32{opened.threadID})[0]; c.isOwn(holder) {
+			holders[index] = holder
+		}
+	}
+}
+
+// coverWriters adds a proxy of flock for each writer among holders whose job lacks that.
+func (c *pathChange) coverWriters(file *node, flock loftlock.Resource, holders []pathHolder) error {
+	for _, holder := range holders {
+		isCovering := func(other loftlock.LockEntry) bool {
+			return other.Mode.Covers(holder.Mode) && other != unknownHolder &&
+				(other.Node == holder.Node && other.PID == holder.PID || c.isSameJob(holder.LockEntry, other))
+		}
+		if !isWriter(holder.LockEntry) || slices.ContainsFunc(c.getHolders(flock), isCovering) {
+			continue
+		}
+		if err := c.addProxy(flock, file.inode, holder.heldName, holder.LockEntry); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// addProxy takes the flock resource of inode for the exclusive holder of name among holders, unless it has a holder.
-func (c *pathChange) addProxy(inode uint64, name loftlock.Resource, holders []loftlock.LockEntry) error {
-	index := slices.IndexFunc(holders, func(holder loftlock.LockEntry) bool { return holder.Mode.Covers(loftlock.PW) && holder.Sequence != 0 })
-	if index < 0 {
-		return nil
+// findLinks returns a function that returns the locked names that may lead to one of files; see linkFinder.findLockedLinks.
+func (c *pathChange) findLinks(kind loftlock.Kind, files map[uint64]string, changeTime time.Time) (func(inode uint64) []loftlock.Resource, error) {
+	names, err := linkFinder{c.fs, true}.findLockedLinks(c.ctx, kind, files, changeTime)
+	if errors.Is(err, linksearch.ErrUnexamined) {
+		err = unix.EBUSY
 	}
-	proxy, err := c.fs.newProxy(c.ctx, savedProxy{Inode: inode, HeldName: name.Name, Holder: holders[index]})
+	return func(inode uint64) (links []loftlock.Resource) {
+		for _, name := range slices.Concat(names[inode], names[unknownInode]) {
+			links = append(links, c.getResource(name, kind))
+		}
+		return links
+	}, err
+}
+
+// checkSymlinkArrival admits a symbolic link only at a path that no lock traverses, and that only the caller's job holds.
+func (c *pathChange) checkSymlinkArrival(m move, destination lockedPath) error {
+	if below, err := c.listHoldersBelow(m.destination); err != nil {
+		return err
+	} else if len(below) > 0 {
+		return unix.EBUSY
+	}
+	for _, kind := range pathKinds {
+		if arriving, err := c.listPathHolders(destination, kind, m.replaced); err != nil {
+			return err
+		} else if slices.ContainsFunc(arriving, func(holder pathHolder) bool { return !c.isOwn(holder.LockEntry) }) {
+			return unix.EBUSY
+		}
+	}
+	return nil
+}
+
+// addProxy takes target for the writer of heldName. inode is that of the file, or zero if it does not exist.
+// On another node than the writer's, a proxy would end with a drain or a failure that leaves the writer its lock.
+func (c *pathChange) addProxy(target loftlock.Resource, inode uint64, heldName string, writer loftlock.LockEntry) error {
+	if writer.Node != c.fs.client.Node() || writer.PID == 0 {
+		if writer.AgeSeconds > 1 {
+			return unix.EBUSY
+		}
+		return errUncovered
+	}
+	mode := writer.Mode
+	if mode == loftlock.PW && len(c.getHolders(target)) == 0 { // The writer may convert its lock.
+		mode = loftlock.EX
+	}
+	if err := c.unlockResource(target); err != nil {
+		return err
+	}
+	proxy, err := c.fs.newProxy(c.ctx, c.fs.describeProxy(target, inode, mode, heldName, writer))
 	if errors.Is(err, loftlock.ErrWouldBlock) {
-		return nil
+		return cmp.Or(c.lockOrList(target), errUncovered)
 	} else if err == nil {
 		c.proxies = append(c.proxies, proxy)
 	}

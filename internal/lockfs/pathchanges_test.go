@@ -2,15 +2,16 @@ package lockfs
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
@@ -19,7 +20,11 @@ import (
 func TestChangesUnderPathLocks(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, localcluster.Options{})
-	runSubtests(t, f, map[string]func(*fixture){"Refused": testChangesThatGiveTwoHolders, "Admitted": testChangesWithOneHolder})
+	runSubtests(t, f, map[string]func(*fixture){
+		"Refused": testChangesThatGiveTwoHolders, "Admitted": testChangesWithOneHolder,
+		"ArrivingFiles": testDirectoryBringsLockedFile, "CreatedFiles": testChangesOfCreatedFiles, "LaterFiles": testChangesAfterDirectoryRename,
+		"LargeSet": testDirectoryOfLargeSetIsRenamed,
+	})
 	testCreatedFileIsRenamed(f) // It replaces a mount, which must outlast a subtest.
 }
 
@@ -53,6 +58,112 @@ func testChangesThatGiveTwoHolders(f *fixture) {
 	shell.runLine(`$L run --write current/comp --write free ln -sfn v2 current 2>&1 | grep 'resource busy'`)
 }
 
+func testDirectoryBringsLockedFile(f *fixture) {
+	f.runScript(`cd "$1"; mkdir -p arriving/flocked arriving/linked arriving/symlink arriving/above; cd arriving
+		touch work flocked/scene; ln work linked/scene; ln -s ../work symlink/scene; ln -s .. above/shot`)
+	shell := f.startJob(3)
+	shell.runLine(isBusy + "; cd arriving")
+	f.check(setFlock(f.openFile(f.mounts[1].getPath("arriving/flocked/scene"), os.O_RDONLY), unix.LOCK_EX))
+	for _, job := range []*shellJob{
+		f.startJob(2, "arriving/work"),
+		f.startJob(1, "--write", "arriving/next/scene", "--write", "arriving/next/shot/work", "--write", "arriving/next/created", "--"),
+	} {
+		job.runLine("true")
+	}
+	creator := f.startJob(2, "arriving/created")
+	creator.runLine("cd arriving; touch created; mkdir new-link unlocked; ln created new-link; touch unlocked/scene; ln unlocked/scene backup")
+	nested := f.startJob(2, "--tree", "arriving/tree", "--", f.cluster.GetBinary(), "run", "arriving/tree/file")
+	nested.runLine(isBusy + "; cd arriving; mkdir tree; is_busy mv tree next")
+	for _, directory := range []string{"flocked", "linked", "symlink", "above", "new-link"} {
+		shell.runLine("is_busy mv " + directory + " next")
+	}
+	shell.runLine("mv unlocked next")
+}
+
+// A writer that has created its file lacks the name of the inode.
+func testChangesOfCreatedFiles(f *fixture) {
+	f.runScript(`cd "$1"; mkdir writers`)
+	shell, other := f.startJob(3), f.startJob(2, "writers/other")
+	other.runLine("true")
+	for _, job := range []struct{ locked, line string }{{"first", "touch first"}, {"second", "touch second; ln second link"}, {"new/file", "mkdir new"}} {
+		f.startJob(1, "writers/"+job.locked).runLine("cd writers; " + job.line)
+	}
+	shell.runLine(isBusy + "; cd writers")
+	for _, change := range []string{"mv first moved", "ln first other", "ln link other", "mv link other", "rm second", "mv new renamed"} {
+		shell.runLine("is_busy " + change)
+	}
+	shell.runLine("ln first backup; mv backup older; rm older first")
+}
+
+func testChangesAfterDirectoryRename(f *fixture) {
+	f.runScript(`cd "$1"; mkdir -p later/existing-1 later/arriving-1`)
+	shell := f.startJob(2)
+	for _, test := range []struct{ name, before, after, contended string }{
+		{"existing", "touch scene", "ln scene ../existing-link", "existing-link"},
+		{"arriving", "true", "touch ../arriving-link; ln ../arriving-link new; mv new scene", "arriving-link"},
+		{"linked", "touch scene; ln scene ../linked-link", "true", "linked-link"},
+		{"replaced", "touch scene", "touch new; mv new scene", "replaced-2/scene"},
+		{"created", "true", "touch scene", "created-2/scene"},
+		{"moved", "true", "touch scene; mv scene ../moved", "moved"},
+	} {
+		job := f.startJob(1, "later/"+test.name+"-1/scene")
+		job.runLine(fmt.Sprintf("mkdir -p later/%[1]s-1; cd later/%[1]s-1; %s; mv ../%[1]s-1 ../%[1]s-2 && { %[3]s; }", test.name, test.before, test.after))
+		shell.runLine("$L run -n -E9 later/" + test.contended + " true; [ $? = 9 ]")
+		file := f.openFile(f.mounts[2].getPath("later/"+test.contended), os.O_RDONLY)
+		f.expectError("flock of "+test.contended, tryLockFunctions["flock"](file), unix.EAGAIN)
+		job.finish()
+		shell.runLine("$L run -w60 later/" + test.contended + " true")
+	}
+}
+
+// The names exceed the size of one listing.
+func testDirectoryOfLargeSetIsRenamed(f *fixture) {
+	parent := "large" + strings.Repeat("/"+strings.Repeat("d", 250), 12)
+	f.check(os.MkdirAll(f.mounts[0].getPath(parent), 0o755))
+	job, shell := f.startJob(1, "--write", parent+"/partial/###", "--frames", "1-200", "--"), f.startJob(2)
+	job.runLine("cd " + parent + "; mkdir partial; seq -f partial/%03g 200 | xargs touch; mv partial final")
+	client := clustertest.Dial(f, f.cluster, 2)
+	for frame := 1; frame <= 200; frame += 3 {
+		file := loftlock.File{Path: f.mounts[1].getPath(fmt.Sprintf("%s/final/%03d", parent, frame))}
+		_, err := pathlock.Acquire(f.Context(), client, file, loftlock.Write, loftlock.EX, loftlock.NoWait())
+		f.expectError(fmt.Sprint("the lock of frame ", frame), err, loftlock.ErrWouldBlock)
+	}
+	job.finish()
+	shell.runLine("$L run -w60 --write '" + parent + "/final/###' --frames 1-200 -- true")
+}
+
+// A partial copy lists none of the silent node's locks.
+func TestRenameWaitsForLocksOfSilentNode(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{FailureTimeout: restartOptions.FailureTimeout, Settings: map[string]any{"remastering.disabled": true}})
+	f.writeFile(f.mounts[0].getPath("first"), "")
+	f.lockPath("first")
+	resolution, err := pathlock.Resolve(t.Context(), loftlock.File{Path: f.mounts[0].getPath("latest")})
+	f.check(err)
+	client, observer, ctx := clustertest.Dial(t, f.cluster, 3), clustertest.Dial(t, f.cluster, 2), clustertest.NewContext(t)
+	target := resolution.Names[len(resolution.Names)-1].Resource(loftlock.Write)
+	_, err = client.Lock(ctx, target, loftlock.PR)
+	f.check(errors.Join(err, client.MoveGroup(ctx, target, 3)))
+	for range 50 { // The master then claims no writes, so a reader gets a partial copy.
+		lock, err := observer.TryLock(ctx, target, loftlock.PR)
+		f.check(err)
+		f.check(lock.Unlock(ctx))
+		time.Sleep(50 * time.Millisecond)
+	}
+	_, err = observer.Lock(ctx, target, loftlock.NL)
+	f.check(errors.Join(err, f.cluster.PauseNode(3)))
+	lock, err := observer.Lock(ctx, target, loftlock.PR)
+	f.check(err)
+	f.check(lock.UnlockAsync())
+	renamed := startOperation(func() error { return os.Rename(f.mounts[0].getPath("first"), f.mounts[0].getPath("latest")) })
+	time.Sleep(time.Second) // A slower rename only hides a failure.
+	resumeErr := f.cluster.ResumeNode(3)
+	if err := f.waitForResult(renamed); !f.isLastNodeFenced() {
+		f.check(resumeErr)
+		f.expectError("the rename", err, unix.EBUSY)
+	}
+}
+
 func testChangesWithOneHolder(f *fixture) {
 	f.runScript(`cd "$1"; mkdir -p admitted/v1 admitted/v2; cd admitted; touch v1/comp shared other`)
 	shell := f.startJob(1)
@@ -64,6 +175,7 @@ func testChangesWithOneHolder(f *fixture) {
 		`$L run linked ln other linked`,
 		`$L run new -c 'touch new; mv new away; mv away new'`,
 		`$L run made -c 'touch made; mv made moved; $L run -w20 moved true'`,
+		`$L run saved -c 'exec 9>temporary; flock 9; mv temporary saved'`,
 		`$L run v1/comp -c 'mv v1 v3; mv v3 v1'`,
 		`$L run current ln -s v1 current`,
 		`$L run current ln -sfn v2 current`,
@@ -100,6 +212,7 @@ func testCreatedFileIsRenamed(f *fixture) {
 	for _, test := range []struct{ locked, change, moved string }{
 		{"a/file", "mkdir a; touch a/file; mv a/file from-a", "from-a"},
 		{"b/file", "mkdir b; touch b/file; mv b c", "c/file"},
+		{"nested", "touch nested; mv nested relocked; $L run relocked true; flock relocked true", "relocked"},
 		{"unlinked", "touch unlinked; ln unlinked link; rm unlinked", "link"},
 	} {
 		job = f.startJob(1, "created/"+test.locked)
@@ -154,15 +267,32 @@ func TestPathLockDuringRename(t *testing.T) {
 
 func TestTwoPathLocksDuringRename(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "one of the two locks")
 	f, links := newLinkedFixture(t, "")
 	f.runScript(`cd "$1"; touch first latest`)
 	f.expectError("one of the two locks", errors.Join(f.tryPathLocksDuringRename(links[2], "first", "latest")...), loftlock.ErrWouldBlock)
 }
 
+// The file gets a locked name while the flock's mount looks up its only other one.
+func TestFlockDuringChangeOfNames(t *testing.T) {
+	t.Parallel()
+	f, links := newLinkedFixture(t, "")
+	file := f.openFile(f.mounts[1].getPath("draft"), os.O_CREATE)
+	f.runScript(`cd "$1"; chmod 600 draft; touch other`) // Node 2 then pins no lock during its check.
+	lock := f.lockPath("final")
+	linked := make(chan error, 1)
+	links[1].afterLookup.Store(new(func() { linked <- os.Link(f.mounts[0].getPath("draft"), f.mounts[0].getPath("final")) }))
+	result := startOperation(func() error { return setFlock(file, unix.LOCK_EX) })
+	f.check(f.waitForResult(linked))
+	clustertest.WaitUntil(t, "the flock waits for the path lock", func() bool {
+		f.expectPending("flock beside the path lock", result)
+		listing, err := clustertest.Dial(t, f.cluster, 2).ListLocks(t.Context(), loftlock.LockFilter{Node: 2, WaitingOnly: true, Kind: new(loftlock.Write)})
+		return err == nil && slices.ContainsFunc(listing.Locks, func(lock loftlock.ListedLock) bool { return strings.HasSuffix(lock.Name, "/final") })
+	})
+	f.check(errors.Join(lock.Unlock(t.Context()), f.waitForResult(result)))
+}
+
 func TestRenameOntoPathWithLockOfKindMeta(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the rename")
 	f := newFixture(t, localcluster.Options{})
 	f.runScript(`cd "$1"; touch first`)
 	for node, name := range []string{"first", "latest"} {

@@ -1,13 +1,11 @@
 package lockfs
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -16,9 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
-	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
 // A path lock (docs/paths.md) that was granted before the file got to its path lacks the file's flock resource. So each
@@ -37,6 +33,8 @@ func formatEntryName(parentInode uint64, name string) string {
 	return fmt.Sprintf("%s/%d/%s", entryFamily, parentInode, name)
 }
 
+func formatFlockName(inode uint64) string { return fmt.Sprint(flockFamily, "/", inode) }
+
 const (
 	// pathAcquisitionTimeout is the time that a path lock has between the grant of a path and its request of the flock resource.
 	pathAcquisitionTimeout = 500 * time.Millisecond
@@ -53,13 +51,19 @@ type pathHolderFinder struct {
 
 // waitForNameHolders returns once no lock on a path of the file conflicts with request.
 func (f *pathHolderFinder) waitForNameHolders(ctx context.Context, request advisoryRequest) error {
-	for {
+	for hasPassedBarrier := false; ; {
 		name, err := f.findConflictingName(ctx, request)
 		switch {
 		case err != nil || name.Name == "":
 			return err
-		case !request.isBlocking:
+		case !request.isBlocking && (hasPassedBarrier || !strings.HasPrefix(name.Name, entryFamily)):
 			return loftlock.ErrWouldBlock
+		case !request.isBlocking: // The holder may be a proxy whose origin has ended.
+			if err := f.fs.advisory.getCloseBarrier(request.node).pass(ctx); err != nil {
+				return err
+			}
+			hasPassedBarrier = true
+			continue
 		}
 		waitContext, cancel := context.WithTimeout(ctx, pathRecheckInterval)
 		err = f.probeName(waitContext, name, request.mode, notifyDaemonOfBlocking)
@@ -145,7 +149,8 @@ func (f *pathHolderFinder) checkNameHolders(ctx context.Context, request advisor
 		if err != nil {
 			return err
 		}
-		if len(dump.Granted) > 0 || dump.DemotedNode != 0 || dump.OmittedCount > 0 {
+		isComplete := linksearch.HasAllHolders(dump)
+		if len(dump.Granted) > 0 || !isComplete {
 			check.isCacheable.Store(false)
 		}
 		holders := slices.DeleteFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
@@ -153,7 +158,7 @@ func (f *pathHolderFinder) checkNameHolders(ctx context.Context, request advisor
 		})
 		switch {
 		case len(holders) > 0:
-		case dump.DemotedNode != 0 || dump.OmittedCount > 0:
+		case !isComplete:
 			return errIncompleteDump
 		default:
 			return nil
@@ -177,6 +182,9 @@ func (f *pathHolderFinder) checkNameHolders(ctx context.Context, request advisor
 		}
 		if len(holders) == 0 {
 			request.needsPathCheck.Store(true) // The flock resource may belong to another lock of that process.
+			if !isComplete {
+				return errIncompleteDump
+			}
 			return nil
 		}
 		// Such a holder is about to wait, unless the file was moved while it was locked.
@@ -191,11 +199,14 @@ func (f *pathHolderFinder) checkNameHolders(ctx context.Context, request advisor
 	}
 }
 
+// isSameRequest reports whether two entries can be those of two names of one path lock.
+func isSameRequest(first, second loftlock.LockEntry) bool {
+	return first.Node == second.Node && first.PID == second.PID && first.Mode == second.Mode
+}
+
 // removeMatchingHolder removes one holder with the process and mode of entry, if there is one.
 func removeMatchingHolder(holders []loftlock.LockEntry, entry loftlock.LockEntry) []loftlock.LockEntry {
-	index := slices.IndexFunc(holders, func(holder loftlock.LockEntry) bool {
-		return holder.Node == entry.Node && holder.PID == entry.PID && holder.Mode == entry.Mode
-	})
+	index := slices.IndexFunc(holders, func(holder loftlock.LockEntry) bool { return isSameRequest(holder, entry) })
 	if index < 0 {
 		return holders
 	}
@@ -262,7 +273,8 @@ func (f *pathHolderFinder) listPathNames(ctx context.Context, target *node) (nam
 		return nil, err
 	}
 	unknownLinkCount := int(stat.Nlink)
-	if isLink, isKnown := f.examinePath(ctx, lastPath, target); isLink || !isKnown {
+	finder := linkFinder{fs: fs}
+	if inode, isKnown := finder.examinePath(ctx, lastPath); inode == target.inode || !isKnown {
 		names = []string{entryName}
 	} else {
 		var parentInode uint64
@@ -277,8 +289,8 @@ func (f *pathHolderFinder) listPathNames(ctx context.Context, target *node) (nam
 	if unknownLinkCount <= 0 {
 		return names, ctx.Err()
 	}
-	links, err := f.findLockedLinks(ctx, target, time.Unix(stat.Ctime.Sec, 0))
-	return append(names, links...), err
+	links, err := finder.findLockedLinks(ctx, loftlock.Write, map[uint64]string{target.inode: entryName}, time.Unix(stat.Ctime.Sec, 0))
+	return slices.Concat(names, links[target.inode], links[unknownInode]), err
 }
 
 // getStatFlags keeps NFS from asking its server, which revalidateSource has done.
@@ -301,6 +313,7 @@ func (n *node) buildPath() (result string) {
 // directory, if that path is still valid. Otherwise it returns the empty string.
 func (f *pathHolderFinder) findCurrentPath(ctx context.Context, target *node) (current string, parentInode uint64) {
 	root, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", f.fs.source.descriptor)) // examinePath rejects a wrong result.
+	finder := linkFinder{fs: f.fs}
 	for previous := ""; ctx.Err() == nil; previous = current {
 		current, _ = os.Readlink(target.getPath())
 		if current = path.Join("/", strings.TrimPrefix(current, root)); current == previous {
@@ -308,129 +321,11 @@ func (f *pathHolderFinder) findCurrentPath(ctx context.Context, target *node) (c
 		}
 		parentInode, err := f.fs.source.root.inode, error(nil)
 		if directory := path.Dir(current); directory != "/" {
-			parentInode, err = f.lookUpInode(ctx, directory[1:])
+			parentInode, err = finder.lookUpInode(ctx, directory[1:])
 		}
-		if isLink, _ := f.examinePath(ctx, current, target); isLink && err == nil {
+		if inode, _ := finder.examinePath(ctx, current); inode == target.inode && err == nil {
 			return current, parentInode
 		}
 	}
 	return "", 0
-}
-
-// isEntryOf reports whether entryName, a name of entryFamily, leads to target through a directory that the mount knows.
-func (f *pathHolderFinder) isEntryOf(ctx context.Context, entryName string, target *node) bool {
-	fs := f.fs
-	fs.mutex.Lock()
-	parent, name := fs.nodes.byInode[mountlink.ParseInode(path.Dir(entryName))], path.Base(entryName)
-	isLastKnown := parent == target.parent && name == target.name
-	fs.mutex.Unlock()
-	if parent == nil || !parent.isDirectory() {
-		return false
-	}
-	if fs.nodes.referenceWithDescriptor(parent, 0) != nil { // Only root can tell a removed directory from a moved one.
-		return isLastKnown && fs.owner.Uid != 0
-	}
-	defer fs.nodes.dropReference(parent)
-	if fs.source.isNFS {
-		pin, err := fs.locks.waitForPin(ctx, claimMeta(parent, loftlock.PR))
-		if err != nil {
-			return false // The directory is removed, or ctx has ended.
-		}
-		defer pin.Unpin()
-	}
-	var stat unix.Statx_t
-	err := readStat(parent.descriptor, name, &stat)
-	return err == nil && stat.Ino == target.inode || isLastKnown && errors.Is(err, unix.EACCES)
-}
-
-// findLockedLinks searches all path locks of the lockspace for those that may lead to target.
-func (f *pathHolderFinder) findLockedLinks(ctx context.Context, target *node, changeTime time.Time) (names []string, err error) {
-	fs := f.fs
-	search := linksearch.Search{Client: fs.client, ChangeTime: changeTime, ReadDirectory: fs.readNamedDirectory}
-	search.Roots = []string{sourceFamily + path.Clean(fs.source.pathInFileSystem)}
-	listHolders := func(family string) ([]loftlock.ListedLock, error) {
-		return search.ListHolders(ctx, loftlock.LockFilter{Lockspace: fs.lockspace, Kind: new(loftlock.Write), Directories: []string{family}})
-	}
-	for family, mountRoot := range map[string]string{pathFamily: "/", sourceFamily: fs.source.pathInFileSystem} {
-		holders, err := listHolders(family)
-		if err != nil {
-			return nil, err
-		}
-		for _, holder := range holders {
-			if holder.ConcealedCount > 0 && search.MayHaveLinked(holder) {
-				return nil, linksearch.ErrUnexamined
-			} else if holder.ConcealedCount > 0 {
-				continue
-			}
-			relativePath, _ := filepath.Rel(mountRoot, holder.Name[len(family):]) // Both are absolute.
-			if isLink, isKnown := f.examinePath(ctx, relativePath, target); isLink || !isKnown && search.MayHaveLinked(holder) {
-				names = append(names, holder.Name)
-			}
-		}
-	}
-	holders, err := listHolders(entryFamily)
-	for _, holder := range holders {
-		if holder.ConcealedCount == 0 && f.isEntryOf(ctx, holder.Name, target) {
-			names = append(names, holder.Name)
-		}
-	}
-	return names, cmp.Or(err, ctx.Err())
-}
-
-// examinePath reports whether pathInMount leads to target.
-func (f *pathHolderFinder) examinePath(ctx context.Context, pathInMount string, target *node) (isLink, isKnown bool) {
-	relativePath := path.Join(".", pathInMount)
-	if relativePath == "." || !f.fs.source.canReach(relativePath) {
-		return false, relativePath == "."
-	}
-	inode, err := f.lookUpInode(ctx, relativePath)
-	if errno, isErrno := errors.AsType[unix.Errno](err); isErrno {
-		return false, slices.Contains([]unix.Errno{unix.ENOENT, unix.ENOTDIR, unix.ELOOP, unix.ENAMETOOLONG, unix.EXDEV, unix.EINVAL}, errno)
-	}
-	return err == nil && inode == target.inode, err == nil
-}
-
-// canReach is false if the leading ".." of relativePath leave the source's file system or, on NFS, the mount's locks.
-func (s *source) canReach(relativePath string) bool {
-	var root, ancestor unix.Statx_t
-	for prefix := "../"; strings.HasPrefix(relativePath+"/", prefix); prefix += "../" {
-		if s.isNFS || unix.Statx(s.descriptor, ".", 0, unix.STATX_MNT_ID, &root) != nil ||
-			unix.Statx(s.descriptor, prefix, 0, unix.STATX_MNT_ID, &ancestor) != nil || ancestor.Mnt_id != root.Mnt_id {
-			return false
-		}
-	}
-	return true
-}
-
-// lookUpInode returns the inode number of relativePath, which is clean and starts at the mount's root.
-func (f *pathHolderFinder) lookUpInode(ctx context.Context, relativePath string) (uint64, error) {
-	fs := f.fs
-	var stat unix.Statx_t
-	if !fs.source.isNFS { // The answer is current without a lock.
-		descriptor, err := unix.Openat2(fs.source.descriptor, relativePath, &unix.OpenHow{Flags: pathFlags, Resolve: unix.RESOLVE_NO_SYMLINKS})
-		if err == nil {
-			err = readStat(descriptor, "", &stat)
-			closeDescriptor(descriptor)
-		}
-		return stat.Ino, err
-	}
-	current, err := fs.nodes.referenceNode(fs.root.id)
-	for name := range strings.SplitSeq(relativePath, "/") {
-		if err != nil {
-			break
-		}
-		parent := current
-		var pin lockcache.Pin
-		if !parent.isDirectory() {
-			err = unix.ENOTDIR
-		} else if pin, err = fs.locks.waitForPin(ctx, claimMeta(parent, loftlock.PR)); err == nil {
-			current, err = fs.nodes.findChild(parent, name, &stat)
-			pin.Unpin()
-		}
-		fs.nodes.dropReference(parent)
-	}
-	if err == nil {
-		fs.nodes.dropReference(current)
-	}
-	return stat.Ino, err
 }

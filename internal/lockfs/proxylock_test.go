@@ -1,11 +1,15 @@
 package lockfs
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
@@ -16,10 +20,8 @@ func TestRenamedFileStaysLockedAfterUpConversion(t *testing.T) {
 	checkRenamedFileStaysLocked(t, loftlock.PW, loftlock.EX)
 }
 
-// The mount identifies the holder by its sequence number and mode, and so takes this lock for a later one.
 func TestRenamedFileStaysLockedAfterConversionDownAndUp(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the lock of the renamed file")
 	checkRenamedFileStaysLocked(t, loftlock.EX, loftlock.PW, loftlock.EX)
 }
 
@@ -38,4 +40,35 @@ func checkRenamedFileStaysLocked(t *testing.T, firstMode loftlock.Mode, laterMod
 	_, err = pathlock.Acquire(f.Context(), clustertest.Dial(f, f.cluster, 2), loftlock.File{Path: f.mounts[1].getPath("moved")},
 		loftlock.Write, loftlock.EX, loftlock.NoWait())
 	f.expectError("the lock of the renamed file", err, loftlock.ErrWouldBlock)
+}
+
+func TestRenamedFileIsFreeBesideNextLockOfItsFirstPath(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	lock := f.lockPath("temporary")
+	f.writeFile(f.mounts[0].getPath("temporary"), "")
+	f.check(os.Rename(f.mounts[0].getPath("temporary"), f.mounts[0].getPath("final")))
+	time.Sleep(2*grantTimeTolerance + 100*time.Millisecond)
+	f.check(errors.Join(lock.Convert(t.Context(), loftlock.PW), lock.Convert(t.Context(), loftlock.EX)))
+	shell := f.startJob(2)
+	shell.runLine("$L run -n -E9 final true; [ $? = 9 ]")
+	f.check(lock.Unlock(t.Context()))
+	f.lockPath("temporary")
+	shell.runLine("$L run -w30 final true")
+}
+
+func TestRenamedFileStaysLockedAfterEndOfMount(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	shell := f.startJob(2)
+	for node, signal := range map[int]os.Signal{1: unix.SIGKILL, 3: unix.SIGTERM} {
+		name, mount := fmt.Sprint("final", node), f.mounts[node-1]
+		job := f.startJob(node, "partial")
+		job.runLine("touch partial; mv partial " + name)
+		f.check(mount.command.Process.Signal(signal))
+		f.waitForExit(mount)
+		shell.runLine("test -e " + name + " && { $L run -w1 -E9 " + name + " true; [ $? = 9 ]; }")
+		job.finish()
+		shell.runLine("$L run -w30 " + name + " true")
+	}
 }

@@ -46,7 +46,7 @@ func (t *advisoryTable) recordRangeChange(state *advisoryLock, added, removed []
 	}
 	for _, held := range removed {
 		if !hasLock(added, held.Lock) {
-			t.sendForget(state, held.Lock)
+			state.session.sendForget(held.Lock)
 		}
 	}
 	state.heldCount += len(added) - len(removed)

@@ -3,6 +3,7 @@ package lockfs
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -89,6 +90,9 @@ func (fs *fileSystem) getVirtualAttribute(from caller, nodeID uint64, key string
 		case "requests":
 			fs.counters.byOpcode.Add(fusedev.OpcodeGetXAttr, -1) // The query does not count itself.
 			content = fs.counters.byOpcode.String()
+		case "queries":
+			fs.counters.byOpcode.Add(fusedev.OpcodeGetXAttr, -1)
+			content = fmt.Sprint(fs.counters.queryCount.Load())
 		case "barrier":
 			return fs.advisory.passCloseBarrier(from, target)
 		default:

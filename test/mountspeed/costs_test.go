@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -22,12 +23,13 @@ import (
 
 var showCostsFlag = flag.Bool("show-costs", false, "with -v, print the costs of one run of each call instead of checking them, and a benchmark's requests")
 
-// costs maps a type of FUSE request, sourceCalls or lockOperations to its count.
+// costs maps a type of FUSE request, sourceCalls, lockOperations or holderQueries to its count.
 type costs map[string]int
 
 const (
 	sourceCalls      = "source calls"
 	lockOperations   = "lock operations"
+	holderQueries    = "queries for holders"
 	costFileBytes    = 4096
 	scannedFileCount = 10
 )
@@ -105,7 +107,7 @@ var (
 		{"StatAfterCreation", createSample, func(directory string) error { return statFile(directory + "/new") }, costs{"GETATTR": 1, "GETXATTR": 1, sourceCalls: 2}},
 		{"FirstWrites", useDirectory, writeTenBlocks, costs{"CREATE": 1, "FLUSH": 1, "LOOKUP": 1, "WRITE": 10, lockOperations: 6, sourceCalls: 52}},
 		{"Mkdir", createSample, func(directory string) error { return unix.Mkdir(directory+"/child", 0o755) }, costs{"GETATTR": 2, "GETXATTR": 1, "LOOKUP": 1, "MKDIR": 1, sourceCalls: 14}},
-		{"Rename", createSample, func(directory string) error { return unix.Rename(directory+"/new", directory+"/renamed") }, costs{"GETATTR": 3, "GETXATTR": 1, "LOOKUP": 1, "RENAME": 1, sourceCalls: 16}},
+		{"Rename", createSample, func(directory string) error { return unix.Rename(directory+"/new", directory+"/renamed") }, costs{"GETATTR": 3, "GETXATTR": 1, "LOOKUP": 1, "RENAME": 1, sourceCalls: 16, lockOperations: 24}},
 		{"Scan", openDirectory, scanDirectories, costs{"GETATTR": 8, "GETXATTR": 10, "LOOKUP": 17, "OPENDIR": 2, "READDIR": 2, "READDIRPLUS": 2, lockOperations: 76, sourceCalls: 150}},
 		{"Unlink", createSample, func(directory string) error { return unix.Unlink(directory + "/new") }, costs{"GETATTR": 2, "GETXATTR": 1, "UNLINK": 1, lockOperations: 4, sourceCalls: 13}},
 		{"TenWrites", repeatTwice(writeTenBlocks), writeTenBlocks, costs{"FLUSH": 1, "OPEN": 1, "WRITE": 10, sourceCalls: 44}},
@@ -147,6 +149,11 @@ func TestCallCosts(t *testing.T) {
 	readCosts := func() costs {
 		current := costs(mounts.countRequests())
 		current[sourceCalls], current[lockOperations] = int(counter.Load()), mounts.countLockOperations(t)
+		buffer := make([]byte, 32)
+		length, err := unix.Getxattr(mounts.mountpoints[0], "system.loftlock.queries", buffer)
+		if err == nil { // An earlier release lacks it.
+			current[holderQueries], _ = strconv.Atoi(string(buffer[:length]))
+		}
 		return current
 	}
 	for _, expected := range callCosts {

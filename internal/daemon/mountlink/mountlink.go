@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 )
@@ -134,6 +135,15 @@ type Holder struct {
 	Lock  LockID            `json:"lock"`
 	Owner fusedev.LockOwner `json:"owner"`
 	Inode uint64            `json:"inode"`
+	// Origin replaces Owner for a lock that the mount holds on behalf of a path lock.
+	Origin *Origin `json:"origin,omitempty"`
+}
+
+// Origin is a name that process PID of the mount's node holds in the mount's lockspace.
+type Origin struct {
+	Name []byte        `json:"name"`
+	Kind resource.Kind `json:"kind"`
+	PID  int32         `json:"pid"`
 }
 
 // ParseInode returns the inode number in name, which is that of a mount's resource, or else zero.

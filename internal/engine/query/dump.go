@@ -2,7 +2,9 @@ package query
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
@@ -24,7 +26,9 @@ type dump struct {
 	isOutdated       bool
 	isDescribing     bool
 	undescribedCount int
-	labelBytes       int
+	// silentCount is the part of undescribedCount that belongs to other nodes that are demoted, or have lately left a dump unanswered.
+	silentCount int
+	labelBytes  int
 }
 
 type dumpEntry struct {
@@ -35,6 +39,7 @@ type dumpEntry struct {
 	state         peer.LockState
 	memberIndex   uint8
 	isCarrier     bool
+	isSilent      bool
 }
 
 // entryReference names an entry of the dump of the query with token.
@@ -64,6 +69,7 @@ func (s *Service) handleQueryEntry(_ view.MemberID, message peer.QueryEntry) {
 		lockID:        message.LockID,
 		requestedMode: message.RequestedMode,
 		isCarrier:     message.IsCarrier,
+		isSilent:      (member.IsDemoted() || s.Now < s.silentUntil[member.ID]) && member.ID != s.Self,
 	})
 }
 
@@ -80,7 +86,7 @@ func (s *Service) addEntry(result *dump, entry dumpEntry) bool {
 
 // describeMembers adds an entry for each further lock that the entry of a carrier stands for.
 func (s *Service) describeMembers(pending *query, carrier dumpEntry, memberCount uint8) {
-	carrier.isCarrier = false
+	carrier.isCarrier, carrier.isSilent = false, false
 	for carrier.memberIndex = 1; carrier.memberIndex < memberCount; carrier.memberIndex++ {
 		if index := len(pending.dump.entries); s.addEntry(&pending.dump, carrier) {
 			pending.dump.undescribedCount++
@@ -95,9 +101,30 @@ func (s *Service) describeEntries(pending *query) {
 	pending.dump.undescribedCount = len(pending.dump.entries)
 	for index, entry := range pending.dump.entries {
 		s.descriptions.Add(s.findDescriber(pending, entry.owner), network.Bulk, entryReference{pending.message.Token, uint32(index)})
+		if entry.isSilent {
+			pending.dump.silentCount++
+		}
 	}
-	if len(pending.dump.entries) == 0 {
+	s.finishIfDescribed(pending)
+}
+
+// finishIfDescribed also shortens the wait once only silent nodes have yet to answer.
+func (s *Service) finishIfDescribed(pending *query) {
+	switch pending.dump.undescribedCount {
+	case 0:
 		s.finishQuery(pending, nil)
+	case pending.dump.silentCount:
+		pending.deadline = min(pending.deadline, s.Now+silentDescribeTimeout)
+	}
+}
+
+// recordSilentOwners follows the timeout of the descriptions of result.
+func (s *Service) recordSilentOwners(result *dump) {
+	maps.DeleteFunc(s.silentUntil, func(_ view.MemberID, end time.Duration) bool { return end <= s.Now })
+	for _, entry := range result.entries {
+		if entry.state == peer.LockUndescribed && !entry.isSilent {
+			s.silentUntil[entry.owner] = s.Now + silenceRetention
+		}
 	}
 }
 
@@ -151,9 +178,10 @@ func (s *Service) handleDescription(_ view.MemberID, message peer.Description) {
 	pending.dump.labelBytes += len(message.Labels)
 	entry.Sequence, entry.AgeSeconds, entry.WasReplayed = message.Sequence, int64(message.AgeSeconds), message.WasReplayed
 	pending.dump.undescribedCount--
-	if pending.dump.undescribedCount == 0 {
-		s.finishQuery(pending, nil)
+	if delete(s.silentUntil, entry.owner); entry.isSilent {
+		pending.dump.silentCount--
 	}
+	s.finishIfDescribed(pending)
 }
 
 func (d *dump) buildResult() wire.LockDump {

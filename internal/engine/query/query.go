@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/directory"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
@@ -26,6 +27,8 @@ const (
 	retriesPerDoubling = 3
 	// describeTimeout is how long a dump waits for the holders' nodes.
 	describeTimeout = time.Second
+	// silentDescribeTimeout is how long it then waits for those that are demoted, or that it has awaited in vain within silenceRetention.
+	silentDescribeTimeout, silenceRetention = 20 * time.Millisecond, 10 * time.Second
 )
 
 type query struct {
@@ -50,6 +53,8 @@ type Service struct {
 	directory *directory.Directory
 
 	queries []*query
+	// silentUntil has the members that have described no lock since a dump's timeout.
+	silentUntil map[view.MemberID]time.Duration
 	// descriptions and counts hold the parts of dumps that wait for credit or for a later step.
 	descriptions network.WaitQueue[entryReference]
 	counts       network.WaitQueue[*count]
@@ -58,7 +63,7 @@ type Service struct {
 
 // New returns the query service of the roles of host, and registers its message handlers there.
 func New(host *node.Node, r *requester.Requester, m *master.Master, d *directory.Directory) *Service {
-	s := &Service{Node: host, requester: r, master: m, directory: d}
+	s := &Service{Node: host, requester: r, master: m, directory: d, silentUntil: map[view.MemberID]time.Duration{}}
 	s.descriptions = network.NewWaitQueue[entryReference](host.Network)
 	s.counts = network.NewWaitQueue[*count](host.Network)
 	s.relayed = network.NewWaitQueue[relayedDescribe](host.Network)
@@ -112,6 +117,7 @@ func (s *Service) Continue() {
 	for _, pending := range slices.Clone(s.queries) {
 		switch {
 		case s.Now >= pending.deadline && pending.dump.isDescribing:
+			s.recordSilentOwners(&pending.dump)
 			s.finishQuery(pending, nil)
 		case s.Now >= pending.deadline:
 			s.finishQuery(pending, fmt.Errorf("the group's master did not answer within %v", queryTimeout))

@@ -216,13 +216,14 @@ func (r *Requester) recordGrant(lock *lockRecord, mode resource.Mode, sequence u
 	if previous := lock.sequence.Load(); sequence <= previous {
 		panic(fmt.Sprintf("requester: a conversion to %v has sequence number %#x after %#x", mode, sequence, previous))
 	}
-	second := r.getSecond()
-	lock.grantedAtSecond = [3]byte{byte(second), byte(second >> 8), byte(second >> 16)}
+	if second := r.getSecond(); lock.sequence.Load() == 0 || lock.getMode() == resource.NL { // A mount recognizes a converted lock by its age.
+		lock.grantedAtSecond = [3]byte{byte(second), byte(second >> 8), byte(second >> 16)}
+	}
 	lock.setMode(mode)
 	lock.sequence.Store(sequence)
 }
 
-// getAgeSeconds returns the time since the lock's last grant, modulo 194 days. It may be up to one too high.
+// getAgeSeconds returns the time since the lock's grant or its last conversion from NL, modulo 194 days. It may be up to one too high.
 func (r *recordTable) getAgeSeconds(lock *lockRecord) uint32 {
 	at := lock.grantedAtSecond
 	return (r.getSecond() - (uint32(at[0]) | uint32(at[1])<<8 | uint32(at[2])<<16)) & (1<<24 - 1)

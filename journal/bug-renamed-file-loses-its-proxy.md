@@ -1,0 +1,28 @@
+# A renamed file loses its lock
+
+**Found by** model-made tests.
+
+**Symptom.** A file that was created under a path lock and then renamed got a second holder: after a drain or unmount on the renaming node, after a brief lock by the writer's own job,
+and after a conversion down and up. After the rename of a directory, so did a file that was later created, replaced or linked. A directory could also bring a locked file to a locked path.
+
+**Cause.** The renaming mount held the file's inode in its own session, chosen once. It recognized the writer's grant by mode and sequence number. Nothing examined the paths below a directory's destination.
+
+**Fix.**
+
+- Only the writer's node takes a proxy, and other nodes refuse the change. The proxy has the writer's PID, and the daemon keeps it after the mount's end until the writer's lock has gone.
+- The rename of a directory gives a writer that lacks it the entry name, which also covers later files. A second link then adds the inode.
+- For a request of the writer's job, the proxy converts to NL and back in one write, so it queues behind that request.
+- A conversion no longer resets a lock's age, by which the mount tells it from the process's next lock.
+- Each lock below a directory's destination is compared with the holders of the file that arrives, including those of its other links.
+
+| Option | Why not |
+|---|---|
+| Refuse every such rename | A job that renders into `partial` and renames that is plain use |
+| Keep the proxy while the process holds the name | A service that reuses one temporary name would keep all its results locked |
+| A flag for a converted lock | The record has no free bit |
+| A guard on the whole destination | It blocks other jobs' files there, and misses links |
+
+**Cost.** Another node's rename of a file that is being created under a lock fails with `EBUSY`. A mount cannot be replaced while a proxy waits behind its job.
+A lock that is taken again within 2 s of its predecessor's grant counts as that one, and prolongs its proxies.
+
+**Tests.** `TestChangesUnderPathLocks`, `TestRenamedFileStaysLockedAfterEndOfMount`, `TestRenamedFileStaysLockedAfterConversionDownAndUp`, `TestRenamedFileIsFreeBesideNextLockOfItsFirstPath`.
