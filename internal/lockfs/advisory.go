@@ -3,6 +3,7 @@ package lockfs
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -80,7 +81,16 @@ func (t *advisoryTable) decodeAdvisoryRequest(cancel <-chan struct{}, in *fuse.L
 
 // SetLk implements fuse.RawFileSystem.
 func (fs *fileSystem) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	return toStatus(fs.advisory.setAdvisoryLock(fs.advisory.decodeAdvisoryRequest(cancel, in, false)))
+	return toLockStatus(in, fs.advisory.setAdvisoryLock(fs.advisory.decodeAdvisoryRequest(cancel, in, false)))
+}
+
+// toLockStatus is toStatus for the result of in. Samba takes ENOLCK for a range that needs over 31 bits for the limit of an old
+// NFS server, and reports the lock as granted.
+func toLockStatus(in *fuse.LkIn, err error) fuse.Status {
+	if errors.Is(err, unix.ENOLCK) && (in.Lk.Start > math.MaxInt32 || in.Lk.End >= math.MaxInt32 && in.Lk.End < wholeFile.Last) {
+		return fuse.EIO
+	}
+	return toStatus(err)
 }
 
 // SetLkw implements fuse.RawFileSystem.
@@ -96,7 +106,7 @@ func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status 
 		}
 	default:
 	}
-	return toStatus(err)
+	return toLockStatus(in, err)
 }
 
 // conflictsWithAll reports whether every lock of another owner blocks the request, which then never passes a waiter.

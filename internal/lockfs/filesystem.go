@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -113,6 +114,9 @@ func (fs *fileSystem) handleRequest(request fusedev.Request, buffer []byte) (rep
 	if request.GetOpcode() == fusedev.OpcodeSyncFs { // go-fuse has no handler for it.
 		return request.EncodeFailure(unix.Errno(toStatus(fs.source.flush())))
 	}
+	if isLookupOfReservedName(request) {
+		return request.EncodeFailure(unix.EINVAL)
+	}
 	var err error
 	if fs.source.isNFS && needsCallerCredentials(request.GetOpcode()) {
 		err = fs.runAsCaller(request.GetCaller(), dispatch)
@@ -129,6 +133,14 @@ func (fs *fileSystem) handleRequest(request fusedev.Request, buffer []byte) (rep
 		return request.EncodeFailure(unix.Errno(toStatus(err)))
 	}
 	return reply
+}
+
+// reservedName is a file in the root that go-fuse would answer for itself, with a node and a handle that the mount does not know.
+const reservedName = ".go-fuse-epoll-hack"
+
+func isLookupOfReservedName(request fusedev.Request) bool {
+	return request.GetOpcode() == fusedev.OpcodeLookup && request.GetNodeID() == fuse.FUSE_ROOT_ID &&
+		string(request[unsafe.Sizeof(fuse.InHeader{}):]) == reservedName+"\x00"
 }
 
 // finishRequest precedes the reply to request, which has errno. It returns an error that replaces the reply, or nil.

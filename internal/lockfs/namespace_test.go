@@ -116,10 +116,15 @@ func renameWithFlags(oldPath, newPath string, flags uint) error {
 	return unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, flags)
 }
 
-// supportsRenameFlags is false on NFS.
+// supportsRenameFlags is false if any source is NFS.
 func (f *fixture) supportsRenameFlags() bool {
-	path := f.createTree("old")[0]
-	return !errors.Is(renameWithFlags(path+"old", path+"new", unix.RENAME_NOREPLACE), unix.EINVAL)
+	for index := range f.mounts {
+		path := f.createTree("old")[index]
+		if errors.Is(renameWithFlags(path+"old", path+"new", unix.RENAME_NOREPLACE), unix.EINVAL) {
+			return false
+		}
+	}
+	return true
 }
 
 func testSingleSuccess(f *fixture) {

@@ -58,7 +58,14 @@ func TestTryLockDuringASuspension(t *testing.T) {
 	client, file := clustertest.Dial(t, f.cluster, 1), f.openFile(f.mounts[0].getPath("lock"), os.O_CREATE|os.O_RDWR)
 	f.check(errors.Join(f.cluster.PauseNode(2), f.cluster.PauseNode(3)))
 	clustertest.WaitUntil(t, "node 1 is suspended", client.Suspended)
+	var largeRanges []<-chan error // Samba would take ENOLCK for success.
+	for _, bytes := range []unix.Flock_t{{Type: unix.F_WRLCK, Start: 1 << 31, Len: 1}, {Type: unix.F_WRLCK, Len: 1 << 31}} {
+		largeRanges = append(largeRanges, startOperation(func() error { return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &bytes) }))
+	}
 	f.expectTryLockResults(file, unix.ENOLCK)
+	for _, result := range largeRanges {
+		f.expectError("a try-lock of a large range", f.waitForResult(result), unix.EIO)
+	}
 	f.check(errors.Join(f.cluster.ResumeNode(2), f.cluster.ResumeNode(3)))
 	other := f.openFile(f.mounts[1].getPath("lock"), os.O_RDWR)
 	f.check(f.waitForResult(startOperation(func() error {

@@ -162,3 +162,14 @@ func TestBusySourceIsMountedBesideOtherFormat(t *testing.T) {
 	}
 	busy.startMount(1, t.TempDir(), "--lockspace", "other")
 }
+
+// A copy to that name would reach the mount with a handle of go-fuse.
+func TestReservedNameIsRefused(t *testing.T) {
+	t.Parallel()
+	skipWithoutFUSE(t)
+	f := &fixture{TB: t, cluster: clustertest.Start(t, localcluster.Options{NodeCount: 1}), source: t.TempDir()}
+	mount := f.startMount(1, t.TempDir())
+	f.expectError("a creation", openAndClose(mount.getPath(reservedName), unix.O_CREAT|unix.O_WRONLY), unix.EINVAL)
+	f.check(os.Mkdir(mount.getPath("other"+reservedName), 0o755))
+	f.writeFile(mount.getPath("other"+reservedName+"/"+reservedName), "content")
+}

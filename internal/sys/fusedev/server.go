@@ -61,6 +61,19 @@ func GetReplyError(reply []byte) unix.Errno {
 	return unix.Errno(-int32(binary.NativeEndian.Uint32(reply[4:])))
 }
 
+// replaceInternalError returns reply, unless it has one of the kernel's internal errors, which its NFS client passes to programs.
+// The kernel would reject that reply, and keep the request forever.
+func replaceInternalError(request Request, reply []byte) []byte {
+	const firstInternalError, notSupported = 512, 524 // ERESTARTSYS and ENOTSUPP
+	switch errno := GetReplyError(reply); {
+	case errno == notSupported:
+		return request.EncodeFailure(unix.EOPNOTSUPP)
+	case errno >= firstInternalError:
+		return request.EncodeFailure(unix.EIO)
+	}
+	return reply
+}
+
 // Handler returns the reply to request, which may be a prefix of buffer and is empty if the request has none.
 // It may block.
 type Handler func(request Request, buffer []byte) (reply []byte)
@@ -272,7 +285,7 @@ func (r Request) hasReply() bool {
 func (s *Server) answerRequest(request Request, buffer []byte) {
 	defer s.unfinishedCount.Add(-1)
 	if reply := s.handler(request, buffer); len(reply) > 0 {
-		_, _ = unix.Write(int(s.device), reply) // It fails if the request or the connection has ended.
+		_, _ = unix.Write(int(s.device), replaceInternalError(request, reply)) // It fails if the request or the connection has ended.
 	}
 	if !request.hasReply() {
 		return
