@@ -218,10 +218,14 @@ func (c *entryCache) invalidateEntries(target *node) {
 	}
 	if mustNotify && c.canInvalidate(target) {
 		go func() {
-			notify := fs.kernel.InvalidateEntry
 			// The name may stay. A dropped entry appears as deleted to its users, and loses the mounts on it.
-			if c.canExpire.Load() && c.prepareExpiry(ctx, target, replies) {
-				notify = fs.kernel.ExpireEntry
+			notify := fs.kernel.ExpireEntry
+			switch canExpire := c.canExpire.Load(); {
+			case canExpire && c.prepareExpiry(ctx, target, replies):
+			case !fs.mayHaveMountOn(entries):
+				notify = fs.kernel.InvalidateEntry
+			case !canExpire || !c.waitForReceivers(ctx, replies):
+				return
 			}
 			c.runWithDirectoryLocks(func() {
 				for _, cached := range entries {
@@ -247,7 +251,7 @@ func (c *entryCache) waitForExpiry(ctx context.Context, expiry *entryExpiry, rep
 }
 
 // prepareExpiry waits for the receivers of replies, each of which would renew an entry of target. It reports false if
-// the entries must be dropped instead, because a receiver may be waiting for a page.
+// that takes long, as when a receiver waits for a page.
 func (c *entryCache) prepareExpiry(ctx context.Context, target *node, replies []entryReply) (canExpire bool) {
 	if target.isDirectory() {
 		c.waitForReplies(ctx, replies, fusedev.OpcodeLookup)

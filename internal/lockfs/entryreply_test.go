@@ -72,7 +72,39 @@ func TestEntryOfBlockedLookup(t *testing.T) {
 			finishLookup()
 			f.expectContent(paths[0]+"/old", "new")
 		},
+		"MountOnFile": testBlockedLookupKeepsMountOnFile,
 	})
+}
+
+// A container has a mount on the file, whose name lock another node needs, as for chown.
+func testBlockedLookupKeepsMountOnFile(f *fixture) {
+	if os.Geteuid() != 0 {
+		f.Skip("a bind mount needs root")
+	}
+	paths := f.makeDirectory("covered", "shared", "private")
+	container := f.newScript(`exec unshare --mount sh -ec 'mount --bind "$0/private" "$0/shared"; echo; read -r _; grep -q private "$0/shared"' "$1/covered"`,
+		"unshare")
+	input, inputErr := container.StdinPipe()
+	output, outputErr := container.StdoutPipe()
+	f.check(errors.Join(inputErr, outputErr, container.Start()))
+	_, err := output.Read(make([]byte, 1))
+	f.check(err)
+	finishLookup := f.startBlockedLookup("covered/shared")
+	client, name := clustertest.Dial(f, f.cluster, 2), f.getResource(nameFamily, "covered/shared", loftlock.Meta)
+	revocation := startOperation(func() error {
+		lock, err := client.Lock(f.Context(), name, loftlock.EX)
+		if err != nil {
+			return err
+		}
+		return lock.Unlock(f.Context())
+	})
+	time.Sleep(3 * blockedChangeTimeout)
+	finishLookup()
+	_, err = fmt.Fprintln(input)
+	f.check(errors.Join(err, f.waitForResult(revocation)))
+	if err := container.Wait(); err != nil {
+		f.Errorf("the mount on %s/shared is gone: %v", paths[0], err)
+	}
 }
 
 // The revalidation of a replaced file's entry makes the kernel forget the new file while it looks that up again.
