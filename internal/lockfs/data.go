@@ -71,6 +71,9 @@ func (fs *fileSystem) closeData(opened *handle) {
 	if opened.node.cache.readWriteCount == 0 && fs.pages.mappableNodes[opened.node.inode] == opened.node {
 		delete(fs.pages.mappableNodes, opened.node.inode)
 	}
+	if opened.node.cache.readWriteCount == 0 && fs.pages.getReserve(opened.node) != nil {
+		fs.locks.getLock(lockKey{opened.node, writeSlot}).Release() // The revocation drops the holes, and frees their space.
+	}
 	opened.node.removeDeferredHandle(opened)
 	if opened.node.writableCount == 0 {
 		opened.node.abandonedWrite = nil // Its thread ID may be reused.

@@ -56,6 +56,8 @@ type mountState struct {
 	Calls          []savedCall
 	HiddenFiles    []savedHiddenFile
 	RetainedInodes map[descriptorIndex]loftlock.Resource
+	// SpaceReserves has the ID of the node for each file of a spaceReserve.
+	SpaceReserves map[descriptorIndex]uint64
 }
 
 type savedSession struct {

@@ -92,7 +92,7 @@ func (r removal) run() error {
 	if !errors.Is(err, loftlock.ErrWouldBlock) {
 		return err
 	}
-	if err = r.removeName(true); errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+	if err = r.removeName(true); isOutOfSpace(err) {
 		if lateErr := fs.hidden.runIfClosed(r.victim, fullSourceLockTimeout, removeClosedFile); !errors.Is(lateErr, loftlock.ErrWouldBlock) {
 			return lateErr
 		}

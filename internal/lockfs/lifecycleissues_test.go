@@ -65,8 +65,9 @@ func TestCloseWithWritebackErrorEndsRecordLock(t *testing.T) {
 	f, _ := newFixtureOnFileSystem(t, "tmpfs", "size=1m")
 	defer f.killMount(f.mounts[2]) // It reports the lost store, which the fixture's cleanup would take for a failure.
 	runLine := f.startInterpreter(f.mounts[2].mountpoint)
-	f.check(runLine(`import mmap; file = open_file("file"); os.ftruncate(file, 1); page = mmap.mmap(file, 1); ` +
+	f.check(runLine(`import mmap; file = open_file("file"); os.write(file, b"o"); page = mmap.mmap(file, 1); ` +
 		`fcntl.lockf(file, fcntl.LOCK_EX); page[0]`))
+	f.check(errors.Join(os.Truncate(f.source+"/file", 0), os.Truncate(f.source+"/file", 1))) // The page has no reserved space.
 	f.expectError("filling the source", os.WriteFile(f.source+"/filler", make([]byte, 2<<20), 0o644), unix.ENOSPC)
 	if runLine(`page[0] = 1; os.close(file)`) == nil {
 		t.Fatal("close succeeded: expected ENOSPC")

@@ -1,6 +1,7 @@
 package lockfs
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -56,7 +57,8 @@ func newFixtureOnFileSystem(t *testing.T, fileSystemType, options string) (f *fi
 
 func TestMappingOnFullSource(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"load_of_large_hole", "access_without_allocation", "store_to_full_source", "source_fills_after_store"} {
+	for _, name := range []string{"load_of_large_hole", "access_without_allocation", "store_to_full_source", "source_fills_after_store",
+		"space_of_stores_is_reserved"} {
 		t.Run(name, func(t *testing.T) {
 			f, logPath := newFixtureOnFileSystem(t, "tmpfs", "size=2m")
 			f.runMappedIOCheck(name)
@@ -73,13 +75,26 @@ func TestHandoverKeepsWritebackError(t *testing.T) {
 	t.Parallel()
 	f, _ := newFixtureOnFileSystem(t, "tmpfs", "size=1m")
 	runLine := f.startInterpreter(f.mounts[2].mountpoint)
-	f.check(runLine(`import mmap; file = os.open("file", os.O_CREAT | os.O_RDWR); os.ftruncate(file, 1); page = mmap.mmap(file, 1); page[0] = 1`))
+	f.check(runLine(`import mmap; file = os.open("file", os.O_CREAT | os.O_RDWR); os.write(file, b"o"); page = mmap.mmap(file, 1); page[0] = 1`))
+	f.check(errors.Join(os.Truncate(f.source+"/file", 0), os.Truncate(f.source+"/file", 1))) // The page has no reserved space.
 	f.expectError("filling the source", os.WriteFile(f.source+"/filler", make([]byte, 2<<20), 0o644), unix.ENOSPC)
 	f.check(runLine(`page.close()`)) // It closes a duplicate of file, which consumes the kernel's error.
 	f.restartMount(false)
 	if err := runLine(`os.close(file)`); err == nil || !strings.Contains(err.Error(), "No space left") {
 		t.Errorf("close returned %v: expected ENOSPC", err)
 	}
+}
+
+func TestHandoverKeepsSpaceOfStores(t *testing.T) {
+	t.Parallel()
+	f, _ := newFixtureOnFileSystem(t, "tmpfs", "size=1m")
+	runLine := f.startInterpreter(f.mounts[2].mountpoint)
+	f.check(runLine(`import mmap; file = os.open("file", os.O_CREAT | os.O_RDWR); os.ftruncate(file, 1); page = mmap.mmap(file, 1); page[0]`))
+	f.restartMount(false)
+	f.check(runLine(`page[0] = ord("x")`))
+	f.expectError("filling the source", os.WriteFile(f.source+"/filler", make([]byte, 2<<20), 0o644), unix.ENOSPC)
+	f.check(runLine(`page.close(); os.close(file)`))
+	f.expectContent(f.mounts[1].getPath("file"), "x")
 }
 
 func TestIOUringReadIntoMapping(t *testing.T) {

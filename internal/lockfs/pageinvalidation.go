@@ -231,6 +231,7 @@ func (c *pageCache) releaseData(target *node) {
 		}
 		fs.mutex.Unlock()
 	}
+	c.freeReserve(target)
 	fs.sizes.waitForShortRead(target)
 	fs.sizes.announceRefreshes(target)
 	fs.sizes.subscribeToSize(target)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
@@ -49,6 +50,8 @@ type pageCache struct {
 	otherMounts otherMounts
 	// mappableNodes has, by inode number, the nodes that may be mapped for writing. fileSystem.mutex guards it.
 	mappableNodes map[uint64]*node
+	// reserves has the *spaceReserve of each *node that has one.
+	reserves sync.Map
 }
 
 // readPages fills buffer, which becomes the page cache of opened at offset.

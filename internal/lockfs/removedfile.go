@@ -1,7 +1,6 @@
 package lockfs
 
 import (
-	"errors"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -123,7 +122,7 @@ func (t *removalTracker) allocateSpace(allocate func() error) error {
 	fs := t.fs
 	for start := time.Now(); ; {
 		err := allocate()
-		if !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT) || fs.source.isNFS {
+		if !isOutOfSpace(err) || fs.source.isNFS {
 			return err
 		}
 		if !t.mayWaitForSpace(start) || sleepContext(fs.lifetime, max(minRemovalCheckInterval, time.Since(start)/4)) != nil || fs.client.Suspended() {

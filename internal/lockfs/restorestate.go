@@ -71,6 +71,13 @@ func (r *tableRestorer) restoreTables() error {
 			return fmt.Errorf("an advisory lock of inode %d: %w", r.nodes[saved.NodeID].inode, err)
 		}
 	}
+	for index, id := range state.SpaceReserves {
+		sizeBytes, err := readSize(r.getDescriptor(index))
+		if err != nil {
+			return fmt.Errorf("the reserved space of inode %d: %w", r.nodes[id].inode, err)
+		}
+		fs.pages.reserves.Store(r.nodes[id], &spaceReserve{descriptor: r.getDescriptor(index), sizeBytes: int64(sizeBytes)})
+	}
 	for _, saved := range state.HiddenFiles {
 		fs.hidden.scheduleDeletionAs(saved.User.restore(), r.restoreName(saved.Name))
 	}

@@ -52,6 +52,11 @@ func (f *frozenMount) saveTables() error {
 	for descriptor, target := range fs.removals.retainedInodes {
 		state.RetainedInodes[f.addDescriptor(descriptor)] = target
 	}
+	state.SpaceReserves = map[descriptorIndex]uint64{}
+	for key := range fs.pages.reserves.Range {
+		target, _ := key.(*node)
+		state.SpaceReserves[f.addDescriptor(fs.pages.getReserve(target).descriptor)] = s.addNode(target)
+	}
 	for key, value := range fs.hidden.pending.Range {
 		name, _ := key.(entryName)
 		user, _ := value.(credentials)

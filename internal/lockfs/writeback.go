@@ -46,7 +46,7 @@ func (c *pageCache) writePages(from caller, opened *handle, in *fuse.WriteIn, da
 	}
 	defer fs.discardOvertakenAttributes(opened.node)
 	defer fs.useDescriptors(opened.node)()
-	if err := writeStores(opened.descriptor, data, int64(in.Offset)); err != nil {
+	if err := c.writeWithReserve(opened.node, len(data), func() error { return writeStores(opened.descriptor, data, int64(in.Offset)) }); err != nil {
 		return 0, err
 	}
 	return len(data), nil
@@ -88,8 +88,8 @@ func (c *pageCache) writeRemotePages(from caller, target *node) error {
 	return c.fs.locks.withLocks(from, func() error { return nil }, claimData(target, loftlock.PR))
 }
 
-// checkSpaceForStores precedes the reply that gives the kernel pages, which opened has read at offset. It returns ENOSPC, and so
-// causes SIGBUS, if they are holes that the source has no space to fill. The caller has pinned the write lock.
+// checkSpaceForStores precedes the reply that gives the kernel pages, which opened has read at offset. It reserves the space
+// of their holes, or returns ENOSPC, and so causes SIGBUS. The caller has pinned the write lock.
 func (c *pageCache) checkSpaceForStores(from caller, opened *handle, pages []byte, offset int64, isRepeated bool) (err error) {
 	fs := c.fs
 	target := opened.node
@@ -106,7 +106,7 @@ func (c *pageCache) checkSpaceForStores(from caller, opened *handle, pages []byt
 	}
 	freeBytes, holeBytes := int64(usage.Bavail)*usage.Frsize, target.cache.holeBytes.Add(addedBytes)
 	switch read := (byteRange{offset, offset + int64(len(pages))}); {
-	case holeBytes <= freeBytes || opened.accessMode != unix.O_RDWR ||
+	case holeBytes <= freeBytes && c.reserveSpace(target, addedBytes) || opened.accessMode != unix.O_RDWR ||
 		!inspectFaultingProcess(func() bool { return c.mayStore(from, target, read) }, true):
 		return nil
 	case holeBytes > addedBytes && !isRepeated:

@@ -462,11 +462,32 @@ def check_access_without_allocation() -> None:
     expect_equal("the copied length", length, 1)
 
 
+def check_space_of_stores_is_reserved() -> None:
+    """Only the first of the two mapped halves gets stores."""
+    free_bytes = get_free_bytes()
+    size = free_bytes // 8
+    descriptor = create_file(2 * size)
+    with mmap.mmap(descriptor, 0) as pages:
+        os.close(descriptor)
+        pages[:size] = b"x" * size
+        expect_equal("the last byte", pages[-1], 0)
+        source_path.with_suffix(".filler").write_bytes(bytes(get_free_bytes()))
+    expect_equal("the stored bytes", source_path.read_bytes().count(b"x"), size)
+    source_path.with_suffix(".filler").unlink()
+    deadline = time.monotonic() + 60
+    while get_free_bytes() < free_bytes - size and time.monotonic() < deadline:
+        time.sleep(0.01)
+    expect_equal("the free bytes", get_free_bytes(), free_bytes - size)
+
+
 def check_source_fills_after_store() -> None:
-    """The source has space for only the first of two dirty pages."""
-    descriptor = create_file(2 * PAGE_BYTES)
+    """The source has space for only the first of two dirty pages, which become holes without the mount."""
+    descriptor = create_file(0)
+    os.write(descriptor, b"o" * 2 * PAGE_BYTES)
     pages = mmap.mmap(descriptor, 0)
     pages[:] = b"x" * len(pages)
+    os.truncate(source_path, 0)
+    os.truncate(source_path, len(pages))
     source_path.with_suffix(".filler").write_bytes(bytes(get_free_bytes() - PAGE_BYTES))
     pages.close()  # It closes a duplicate of descriptor, and ignores the error.
     result = (libc.close(descriptor), ctypes.get_errno())
