@@ -26,3 +26,9 @@ and after a conversion down and up. After the rename of a directory, so did a fi
 A lock that is taken again within 2 s of its predecessor's grant counts as that one, and prolongs its proxies.
 
 **Tests.** `TestChangesUnderPathLocks`, `TestRenamedFileStaysLockedAfterEndOfMount`, `TestRenamedFileStaysLockedAfterConversionDownAndUp`, `TestRenamedFileIsFreeBesideNextLockOfItsFirstPath`.
+
+## Symbolic links
+
+The rename of a directory also moved a link that a locked path traversed, and a link whose target left the mount could be replaced. In both cases the path then led to another holder's file.
+A client now takes the link's lock on any Loftlock mount that its path crosses, and the same lock on each directory above the link. That costs one shared intention lock for each of those directories.
+Earlier clients take neither, and get only the report. `TestChangesUnderPathLocks/TraversedLinks` runs Go and Python.

@@ -41,7 +41,7 @@ func (r *Resolution) listIntentions(mode loftlock.Mode) (intentions []loftlock.S
 		intentions = append(intentions, intention)
 	}
 	for _, link := range r.symlinks {
-		name := Name{Lockspace: r.volume.lockspace, Name: resource.FormatLinkName(link.number)}
+		name := Name{Lockspace: link.lockspace, Name: resource.FormatLinkName(link.number)}
 		intention.Resource, intention.Mode = name.Resource(guardKind), loftlock.PR
 		if link.isLast && mode.Covers(loftlock.CW) {
 			intention.Mode = loftlock.NL

@@ -90,7 +90,7 @@ type Resolution struct {
 	fcntlName Name
 	// entryAccessName is that of the last component, or of the first missing one. It is empty for a mount point.
 	entryAccessName string
-	// symlinks has the traversed links of the Loftlock mount that contains Path.
+	// symlinks has the traversed links of Loftlock mounts, and the directories above them.
 	symlinks []symlink
 	// directory is the nearest existing directory above Path.
 	directory string
@@ -231,8 +231,8 @@ func resolveNames(
 		}
 		r.entryAccessName = resource.FormatEntryAccessName(directory.number, components[depth])
 	}
-	if r.IsOnMount() {
-		r.symlinks = slices.DeleteFunc(slices.Clone(walk.symlinks), func(link symlink) bool { return link.device != deepest.device })
+	if r.symlinks, err = r.volume.selectMountSymlinks(walk.symlinks, file.Lockspace); err != nil {
+		return nil, err
 	}
 	if r.exists && !r.isOpaque {
 		r.addVolumeName(fmt.Sprintf("flock/%d", deepest.number))
@@ -328,10 +328,12 @@ type pathWalk struct {
 	symlinks   []symlink
 }
 
-// symlink is a traversed symbolic link. isLast is false if further components follow it.
+// symlink is a traversed symbolic link, or a directory whose rename would move one. isLast is false if further components follow it.
 type symlink struct {
 	device, number uint64
 	isLast         bool
+	// lockspace is that of its Loftlock mount. Only a Resolution has it.
+	lockspace string
 }
 
 // walkPath returns the components of the absolute form of filePath, with every
@@ -394,7 +396,13 @@ func continueWalk(walk pathWalk, filePath string, bypassedMounts []*mountinfo.In
 				return pathWalk{}, err
 			}
 		}
-		symlinks = append(symlinks, symlink{cmp.Or(device, stat.Dev), stat.Ino, path.Clean("./"+filePath) == "."})
+		link := symlink{device: cmp.Or(device, stat.Dev), number: stat.Ino, isLast: path.Clean("./"+filePath) == "."}
+		symlinks = append(symlinks, link)
+		for depth := len(inodes) - 1; depth > 0 && inodes[depth-1].device == link.device; depth-- { // A mount point cannot be renamed.
+			if directory := (symlink{device: link.device, number: inodes[depth].number}); !slices.Contains(symlinks, directory) {
+				symlinks = append(symlinks, directory)
+			}
+		}
 		components, filePath = components[:len(components)-1], target+"/"+filePath
 		if path.IsAbs(target) {
 			components, inodes = nil, nil

@@ -231,6 +231,29 @@ func readMountAttribute(mountpoint, attribute string) (string, error) {
 	return string(buffer[:length]), nil
 }
 
+// selectMountSymlinks returns those of links that are on a Loftlock mount whose names a lock in lockspace uses. They may lead to v from another.
+func (v *volume) selectMountSymlinks(links []symlink, lockspace string) (selected []symlink, err error) {
+	owner := *v
+	for _, link := range links {
+		if link.device != getDevice(owner.mount) {
+			index := slices.IndexFunc(v.mounts, func(mount *mountinfo.Info) bool {
+				return mount.FSType == mountType && getDevice(mount) == link.device && findMount(v.mounts, mount.Mountpoint) == mount
+			})
+			if index < 0 {
+				continue
+			}
+			owner = volume{mount: v.mounts[index], lockspace: lockspace}
+			if err := owner.identifyLoftlockMount(); err != nil {
+				return nil, err
+			}
+		}
+		if link.lockspace = owner.lockspace; owner.loftlockMountpoint != "" {
+			selected = append(selected, link)
+		}
+	}
+	return selected, nil
+}
+
 // identifyLoftlockMount selects the names that the mount has for flock(2), unless v.lockspace asks for others.
 func (v *volume) identifyLoftlockMount() error {
 	attribute, err := readMountAttribute(v.mount.Mountpoint, flockAttribute)

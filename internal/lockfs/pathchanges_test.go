@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -19,11 +20,11 @@ import (
 
 func TestChangesUnderPathLocks(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, localcluster.Options{})
+	f := newNamespaceFixture(t) // test/guest/nfs-names.sh runs it on NFS.
 	runSubtests(t, f, map[string]func(*fixture){
 		"Refused": testChangesThatGiveTwoHolders, "Admitted": testChangesWithOneHolder,
 		"ArrivingFiles": testDirectoryBringsLockedFile, "CreatedFiles": testChangesOfCreatedFiles, "LaterFiles": testChangesAfterDirectoryRename,
-		"LargeSet": testDirectoryOfLargeSetIsRenamed,
+		"LargeSet": testDirectoryOfLargeSetIsRenamed, "TraversedLinks": testTraversedLinksStay,
 	})
 	testCreatedFileIsRenamed(f) // It replaces a mount, which must outlast a subtest.
 }
@@ -56,6 +57,26 @@ func testChangesThatGiveTwoHolders(f *fixture) {
 	}
 	shell.runLine(`$L run current/comp ln -sfn v2 current 2>&1 | grep 'resource busy'`)
 	shell.runLine(`$L run --write current/comp --write free ln -sfn v2 current 2>&1 | grep 'resource busy'`)
+}
+
+func testTraversedLinksStay(f *fixture) {
+	f.runScript(`cd "$1"; mkdir -p traversed/show/shot; cd traversed; touch work; ln -s ../../work show/shot/scene; ln -s `+f.TempDir()+` outside`, "python3")
+	clientDirectory, err := filepath.Abs("../../clients/python")
+	f.check(err)
+	python := "PYTHONPATH=" + clientDirectory + ` python3 -B -c 'import loftlock, os, sys
+with loftlock.FileLock(sys.argv[1]): sys.exit(os.system(" ".join(sys.argv[2:])) != 0)'`
+	shell := f.startJob(3)
+	shell.runLine("cd traversed")
+	for _, client := range []string{"$L run", python} {
+		for _, test := range []struct{ locked, change string }{
+			{"show/shot/scene", "mv show/shot old"}, {"show/shot/scene", "mv show old"}, {"outside/file", "ln -sfn show outside"},
+		} {
+			if _, err := os.Stat(clientDirectory); err == nil || client != python { // A guest has only the test's executable.
+				shell.runLine(fmt.Sprintf(`%s %s %s 2>&1 | grep 'resource busy'`, client, test.locked, test.change))
+			}
+		}
+	}
+	shell.runLine("mv show old; rm outside")
 }
 
 func testDirectoryBringsLockedFile(f *fixture) {

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs the mount's TestNamespace and TestSharedWithNFS on NFS. One guest exports a directory, and has three clients of it.
-# Both tests also run with the server's own disk as the first node's source.
+# Runs the mount's TestNamespace, TestSharedWithNFS and TestChangesUnderPathLocks on NFS. One guest exports a directory, and has three clients of it.
+# The first two also run with the server's own disk as the first node's source.
 # Usage: test/guest/nfs-names.sh [NFS_VERSION...]. LOFTLOCK_BINARY replaces the binary that is built from the checkout.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -47,6 +47,8 @@ run_in_guest 1 bash -es "$@" <<-'END'
 		run_test TestSharedWithNFS export /export
 		run_test TestNamespace export "/nfs$version/export1"
 		run_test TestNamespace export /export
+		rm -rf /export/* # The next test uses fixed names.
+		run_test TestChangesUnderPathLocks export "/nfs$version/export1"
 	done
 	exit $status
 END

@@ -41,11 +41,11 @@ def list_intentions(resolution: Resolution, mode: Mode) -> Plan:
     """Return the intentions of a lock in `mode`, which are the same for a directory's files."""
     if mode == Mode.NL:
         return ()
-    volume, tree_mode = resolution.volume, Mode.PR if mode.covers(Mode.CW) else Mode.CR
+    tree_mode = Mode.PR if mode.covers(Mode.CW) else Mode.CR
     plan = tuple(zip(list_tree_names(resolution).above, itertools.repeat(tree_mode)))
-    for inode, is_last in resolution.symlinks:  # The mount then refuses to replace the link.
+    for lockspace, inode, is_last in resolution.symlinks:  # The mount then keeps the link.
         last_mode = Mode.NL if mode.covers(Mode.CW) else Mode.CR
-        plan += (((0, b"//link/%d" % inode, volume.lockspace), last_mode if is_last else Mode.PR),)
+        plan += (((0, b"//link/%d" % inode, lockspace), last_mode if is_last else Mode.PR),)
     return plan
 
 

@@ -18,7 +18,13 @@ from ._descriptors import MIN_DESCRIPTOR
 from ._errors import StorageError
 from ._interrupts import reraise_interrupt, suppress_system_errors
 from ._resource import Mode, clean_path, encode_name
-from ._volume import Volume, find_volume, list_blocking_mountpoints, read_file
+from ._volume import (
+    Volume,
+    find_volume,
+    list_blocking_mountpoints,
+    read_file,
+    select_mount_symlinks,
+)
 
 _MAX_SYMLINK_COUNT = 40  # the kernel's limit
 _SELECT_LIMIT = 1024  # FD_SETSIZE
@@ -88,8 +94,7 @@ class Resolution:
         self.directory_change_time: int | None = None  # see record_change_time
         # Of the last or first missing component, below the mount point of a Loftlock mount.
         self.entry_access_name = b""
-        # The inode of each traversed link of that mount, and whether it is the last component.
-        self.symlinks: list[tuple[int, bool]] = []
+        self.symlinks: list[tuple[bytes, int, bool]] = []  # see select_mount_symlinks
         self.volume = _NO_VOLUME
         self.earlier: Resolution | None = None  # before a conversion has added names
         self.pin: InodePin | None = None
@@ -237,10 +242,8 @@ def _resolve_names(
         inode = (stats[directory_depth - 1] if directory_depth else os.stat(b"/")).st_ino
         entry = prefixes[directory_depth]
         resolution.entry_access_name = b"access/%d/%s" % (inode, entry.rpartition(b"/")[2])
-    if symlinks and volume.loftlock_mountpoint:
-        resolution.symlinks = [
-            (s.st_ino, last) for s, last in symlinks if s.st_dev == deepest.st_dev
-        ]
+    if symlinks:
+        resolution.symlinks = select_mount_symlinks(volume, symlinks, lockspace)
     if volume.proxy_name:
         names.append(ResourceName(volume.lockspace, encode_name(volume.proxy_name)))
     resolution.path_names = [
@@ -306,7 +309,8 @@ def _walk_path(
 ) -> tuple[list[bytes], list[os.stat_result], list[tuple[os.stat_result, bool]]]:
     """Follow every link, even a dangling one. Return each prefix, and the existing ones' status.
 
-    The last result has the status of each link, and whether it is the last component.
+    The last result has the status of each link, and whether it is the last component. It also has
+    the directories whose rename would move a link.
     """
     reported_paths = {}  # what the kernel says of "." and of the links of procfs
     if not path.startswith(b"/"):
@@ -316,6 +320,7 @@ def _walk_path(
     prefixes: list[bytes] = []
     stats: list[os.stat_result] = []
     symlinks: list[tuple[os.stat_result, bool]] = []
+    link_count = 0
     while pending:
         component = pending.pop()
         if component in (b"", b"."):
@@ -343,7 +348,9 @@ def _walk_path(
                 raise
             target = component  # The link was replaced, so look it up again.
         symlinks.append((status, {b"", b"."}.issuperset(pending)))
-        if len(symlinks) > _MAX_SYMLINK_COUNT:
+        # A mount point cannot be renamed.
+        symlinks += [(s, False) for up, s in zip(stats, stats[1:]) if up.st_dev == status.st_dev]
+        if (link_count := link_count + 1) > _MAX_SYMLINK_COUNT:
             raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), prefix)
         may_be_proc_link = status.st_size == 0 or stat.S_IMODE(status.st_mode) != 0o777
         if may_be_proc_link and target.startswith(b"/"):

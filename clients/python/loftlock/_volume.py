@@ -231,6 +231,28 @@ def _unescape_field(field: bytes) -> bytes:
     return re.sub(rb"\\([0-3][0-7]{2})", lambda match: bytes([int(match[1], 8)]), field)
 
 
+def select_mount_symlinks(
+    volume: Volume, links: list[tuple[os.stat_result, bool]], lockspace: bytes
+) -> list[tuple[bytes, int, bool]]:
+    """Return the lockspace, inode and flag of those of `links` that are on a Loftlock mount.
+
+    They may lead to `volume` from another one. A lock in `lockspace` must use that mount's names.
+    """
+    owners = {volume.mount.device: volume}
+    for device in {status.st_dev for status, _ in links} - owners.keys():
+        for mount in volume.mounts:
+            is_owner = mount.device == device and mount.type == b"fuse.loftlock"
+            if is_owner and _find_mount(volume.mounts, mount.mountpoint) is mount:
+                owners[device] = _identify_loftlock_mount(Volume(lockspace, b"", mount))
+                break
+    selected = (
+        (owner.lockspace, status.st_ino, is_last)
+        for status, is_last in links
+        if (owner := owners.get(status.st_dev)) and owner.loftlock_mountpoint
+    )
+    return list(dict.fromkeys(selected))
+
+
 def _identify_loftlock_mount(volume: Volume) -> Volume:
     """Use the names that the mount has for flock(2), unless `volume.lockspace` asks for others."""
     mountpoint = volume.mount.mountpoint
