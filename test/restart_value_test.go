@@ -44,6 +44,24 @@ func TestLostDownConversionInvalidatesTheValueBlock(t *testing.T) {
 	}
 }
 
+func TestRestartKeepsValueAfterEarlierStoreWithoutCallback(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 3})
+	target := newResource("/held/file")
+	c.storeKeptValue(target, 3, loftlock.Value{1})
+	writer := c.lock(2, target, loftlock.EX)
+	c.require(writer.SetValue(loftlock.Value{2}))
+	_, err := writer.ConvertAsync(loftlock.PW, nil)
+	c.require(err)
+	c.require(writer.Convert(c.newContext(), loftlock.EX))
+	c.require(writer.SetValue(loftlock.Value{3}))
+	c.require(writer.Convert(c.newContext(), loftlock.PW))
+	c.restartDaemon(2, false)
+	c.unlock(writer)
+	if value, isValid := c.lock(1, target, loftlock.PR, loftlock.WithValue()).Value(); !isValid || value[0] != 3 {
+		t.Errorf("the value is %d with validity %t, expected a valid 3", value[0], isValid)
+	}
+}
+
 // storeKeptValue stores a value block at master, and keeps it with an NL lock of node 1.
 func (c *testCluster) storeKeptValue(target loftlock.Resource, master int, value loftlock.Value) {
 	c.t.Helper()

@@ -107,14 +107,14 @@ func (d *Daemon) killClients(sessions []registry.Session, listSocketUsers func(.
 
 // listOtherSessions returns the connections, also those of the previous daemon, apart from excluded. It runs outside the loop.
 func (d *Daemon) listOtherSessions(excluded []registry.Session) (sessions []registry.Session) {
-	_ = d.runInline(func() { // A stopped daemon releases no lock.
-		for c := range d.clients {
-			sessions = append(sessions, registry.Session{Process: c.getDisplayProcess(), Socket: c.socket})
-		}
-		for _, inherited := range d.replay.sessions {
-			sessions = append(sessions, inherited.Session)
-		}
-	})
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for c := range d.clients {
+		sessions = append(sessions, registry.Session{Process: c.getDisplayProcess(), Socket: c.socket})
+	}
+	for _, inherited := range d.replay.sessions {
+		sessions = append(sessions, inherited.Session)
+	}
 	return slices.DeleteFunc(sessions, func(session registry.Session) bool {
 		return slices.ContainsFunc(excluded, func(other registry.Session) bool {
 			return other.Process == session.Process && other.Socket == session.Socket

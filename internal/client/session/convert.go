@@ -130,7 +130,7 @@ func (l *Lock) weakenMode(mode Mode) {
 func (l *Lock) appendDowngrade(mode Mode, target completion) Request {
 	message := wire.Request{Type: wire.RequestDowngrade, Handle: l.getHandle(), Mode: mode.ToProtocol()}
 	if l.hasState(stateValueModified) && !target.isSet() {
-		l.updateState(0, stateValueUnconfirmed)
+		target.callback = func(Result) {} // A replay must know whether the master has the value block.
 	}
 	l.attachValue(&message)
 	l.weakenMode(mode)

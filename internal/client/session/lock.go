@@ -43,18 +43,17 @@ const (
 )
 
 const (
-	stateReleased         lockState = 1 << (20 + iota)
-	stateConverting                 // a RequestConvert is unanswered
-	stateDemoted                    // the last conversion passed through NL
-	stateValueModified              // the next unlock or down-conversion stores or invalidates the value block
-	stateInline                     // notifications run on the reading goroutine
-	stateNotifiable                 // the lock is in Client.notifiable while it is held
-	stateComposite                  // the lock has no grant of its own and represents lockExtension.members
-	stateRange                      // the lock covers a byte range
-	stateRecorded                   // the lock is in Client.records
-	stateWasBlocking                // the lock has had EventBlocking or EventContended
-	stateWasReclaimed               // the lock has had EventReclaim
-	stateValueUnconfirmed           // a down-conversion has changed the value block without asking for a confirmation
+	stateReleased      lockState = 1 << (20 + iota)
+	stateConverting              // a RequestConvert is unanswered
+	stateDemoted                 // the last conversion passed through NL
+	stateValueModified           // the next unlock or down-conversion stores or invalidates the value block
+	stateInline                  // notifications run on the reading goroutine
+	stateNotifiable              // the lock is in Client.notifiable while it is held
+	stateComposite               // the lock has no grant of its own and represents lockExtension.members
+	stateRange                   // the lock covers a byte range
+	stateRecorded                // the lock is in Client.records
+	stateWasBlocking             // the lock has had EventBlocking or EventContended
+	stateWasReclaimed            // the lock has had EventReclaim
 )
 
 // newCompositeLock returns the Result.Lock of a request that was granted several locks.

@@ -201,7 +201,7 @@ func (p *replayer) encodeHeldLocks(encoder *heldEncoder, key uint32) {
 			message.Modes[index] = cmp.Or(p.paused.modes[lock], lock.Mode()).ToProtocol()
 			replay.Handles[index], replay.Sequences[index] = record.handles[kind], lock.Sequence()
 			replay.IsConverting = p.paused.converting[lock]
-			if p.paused.downgrading[lock] || lock.hasState(stateValueUnconfirmed) {
+			if p.paused.downgrading[lock] {
 				replay.AreValuesConfirmed = false
 			}
 		}

@@ -63,3 +63,28 @@ func TestMasterQueuesAConflictAndGrantsItAfterTheRelease(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A demoted node has skipped views, and gets a group from the shard's new owner before it reports to that.
+func TestDoubtSparesTheCopiesOfThePresentDirectory(t *testing.T) {
+	host := nodetest.NewNode(t)
+	locations := nodetest.NewRecorder[peer.Located](host)
+	tested, err := New(host)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer tested.Close()
+	key, _ := resource.AppendGroupKey(nil, nil, []byte("name"), resource.DefaultGroupDigits)
+	reference := peer.Reference{Hash: resource.HashKey(key), Generation: host.AdvanceClock(1)}
+	lookup := peer.Lookup{LookupID: peer.LookupID{Hash: reference.Hash, Requester: host.Self}, Key: key}
+	tested.Doubts.byShard[0] = doubt{discardedEpoch: 3}
+	nodetest.SendMessage(host, peer.Create{Lookup: lookup, Generation: reference.Generation})
+	locations.TakeMessages(t, 1)
+	cell, _ := tested.FindActiveCopy(reference)
+	if generation, _ := tested.PrepareReport(cell); generation != reference.Generation {
+		t.Fatalf("the copy of the present term is reported as generation %#x, expected %#x", generation, reference.Generation)
+	}
+	host.View.Shards[0].Epoch = 2
+	if generation, _ := tested.PrepareReport(cell); generation != 0 {
+		t.Errorf("the copy of an earlier term is reported as generation %#x, expected none", generation)
+	}
+}

@@ -88,7 +88,8 @@ func (m *Master) PrepareReport(cell arena.Cell) (generation uint64, mayHaveValue
 	if groupCopy.flags&keepsValues != 0 {
 		return reference.Generation, true
 	}
-	if node.GetEpoch(reference.Generation) < m.Doubts.byShard[m.GetShardIndex(reference.Hash)].discardedEpoch {
+	// The present directory announces its takeovers, and expects no report of a group that it has assigned.
+	if node.GetEpoch(reference.Generation) < m.Doubts.byShard[m.GetShardIndex(reference.Hash)].discardedEpoch && !m.IsFromCurrentDirectory(reference) {
 		m.abortAnyMigration(cell)
 		m.deleteCopy(cell)
 		return 0, false
