@@ -21,8 +21,8 @@ The other packages add 0.3 ms to a command's start.
 
 ## The default
 
-A security program runs for every such call on the machine. It is on by default where the mount is a system service, which is how a production node
-mounts. A mount that is started by hand, as in the tests and in a local cluster, needs `--refuse-local-locks`, so that running the tests changes nothing in a developer's kernel.
+A security program runs for every such call on the machine. It was first the default only for a system service, so that the tests changed nothing in a developer's kernel.
+That left two holders on each mount that was started by hand. Now every mount tries to attach it, and the tests set `LOFTLOCK_KEEP_LOCAL_LOCKS`.
 
 `test/guest/local-locks.sh` tests the filter on Debian 12's Linux 6.1. No other kernel has run it.
 

@@ -19,7 +19,10 @@ import (
 
 const (
 	interimFlag          = "interim"
+	refuseLocalLocksFlag = "refuse-local-locks"
 	pageGuardCommandName = "page-guard"
+	// keepLocalLocksVariable turns that flag's default off, so that tests attach no program to the machine's kernel.
+	keepLocalLocksVariable = "LOFTLOCK_KEEP_LOCAL_LOCKS"
 )
 
 func init() { commandConstructors = append(commandConstructors, newMountCommand, newPageGuardCommand) }
@@ -57,6 +60,7 @@ locks stay valid. On SIGHUP it exits, and a background process serves until then
 			options.NewGuardCommand = func(mountpoint string) *exec.Cmd {
 				return &exec.Cmd{Path: "/proc/self/exe", Args: []string{"loftlock", pageGuardCommandName, mountpoint}}
 			}
+			options.ExpectsLockFilter = command.Flags().Changed(refuseLocalLocksFlag)
 			options.Source, options.Mountpoint = arguments[0], arguments[1]
 			options.OnReady = func() {
 				fmt.Fprintf(command.OutOrStdout(), "ready: %q is mounted on %q\n", arguments[0], arguments[1])
@@ -80,10 +84,8 @@ locks stay valid. On SIGHUP it exits, and a background process serves until then
 	// cannot use it, on an older kernel or by a user, must then be refused. Turn it on if all nodes can (journal/mount-passthrough.md).
 	set.BoolVar(&options.Passthrough, "passthrough", false,
 		"serve reads and mappings from the cache of SOURCE; the same on every node; needs root, Linux 6.9 and agent fencing")
-	// It ends two holders of one directory and leases that no other node breaks. It attaches programs to the machine's kernel, so
-	// it is the default only for a mount that is a system service (journal/mount-local-locks.md).
-	set.BoolVar(&options.RefuseLocalLocks, "refuse-local-locks", false,
-		"refuse locks on directories and file leases, which other nodes would not see; needs root and the BPF security module")
+	set.BoolVar(&options.RefuseLocalLocks, refuseLocalLocksFlag, os.Getenv(keepLocalLocksVariable) == "",
+		"refuse locks on directories and FIFOs, and file leases, which other nodes would not see; needs root and the BPF security module")
 	set.StringVar(&options.MountpointLink, "mountpoint-link", "", "`PATH` of the mount helper's descriptor of MOUNTPOINT")
 	set.Lookup("mountpoint-link").Hidden = true
 	set.DurationVar(&interimTimeout, interimFlag, 0, "serve another process's mount for `DURATION`, or with 0 without limit")

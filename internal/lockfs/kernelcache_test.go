@@ -224,15 +224,20 @@ func TestLockCacheExceedsDescriptorLimit(t *testing.T) {
 	}
 }
 
-func TestDirectoryLockIsReported(t *testing.T) {
+func TestDirectoryLockIsReported(t *testing.T) { testLocalLockIsReported(t, ".", syscall.O_DIRECTORY) }
+
+func TestFIFOLockIsReported(t *testing.T) { testLocalLockIsReported(t, "fifo", os.O_RDWR) }
+
+func testLocalLockIsReported(t *testing.T, name string, flags int) {
 	t.Parallel()
 	f := newFixture(t, localcluster.Options{})
 	logPath := filepath.Join(t.TempDir(), "log")
 	f.commandPrefix = []string{"sh", "-c", `exec "$@" 2> "$0"`, logPath}
-	f.check(setFlock(f.openFile(f.startMount(1, t.TempDir()).mountpoint, syscall.O_DIRECTORY), unix.LOCK_EX))
+	f.check(unix.Mkfifo(f.source+"/fifo", 0o644))
+	f.check(setFlock(f.openFile(f.startMount(1, t.TempDir()).getPath(name), flags), unix.LOCK_EX))
 	clustertest.WaitUntil(t, "the mount warns", func() bool {
 		content, _ := os.ReadFile(logPath)
-		return strings.Contains(string(content), fmt.Sprintf("process %d has locked the directory", os.Getpid()))
+		return strings.Contains(string(content), fmt.Sprintf("process %d has locked the directory or FIFO", os.Getpid()))
 	})
 }
 

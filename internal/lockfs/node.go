@@ -257,6 +257,7 @@ func (t *nodeTable) addNode(file identity) *node {
 	fs := t.fs
 	fs.lastID++
 	created := &node{identity: file, id: fs.lastID, descriptor: noDescriptor, source: fs.source.newCache(file.fileType)}
+	fs.localLocks.observeNode(created)
 	t.byID[created.id], t.byInode[created.inode] = created, created
 	return created
 }

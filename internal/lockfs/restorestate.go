@@ -97,6 +97,7 @@ func (r *tableRestorer) dropReferences() {
 
 func (r *tableRestorer) restoreNode(saved *savedNode) {
 	target := r.nodes[saved.ID]
+	r.fs.localLocks.observeNode(target)
 	if saved.HasID {
 		r.fs.nodes.byID[target.id] = target
 	}

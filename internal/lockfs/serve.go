@@ -74,8 +74,8 @@ type Options struct {
 	AssumeCoherent bool
 	// Passthrough makes reads and mappings use the page cache of the source. All mounts of the source must agree on it.
 	Passthrough bool
-	// RefuseLocalLocks attaches a lockfilter.Filter.
-	RefuseLocalLocks bool
+	// RefuseLocalLocks attaches a lockfilter.Filter if that is possible. ExpectsLockFilter warns if it is not.
+	RefuseLocalLocks, ExpectsLockFilter bool
 	// RestartSignals makes Serve pass the mount to an interim process, which serves it until the next one starts.
 	// TerminationSignals does so for bindMountTimeout if there are bind mounts, and otherwise unmounts.
 	RestartSignals, TerminationSignals <-chan os.Signal
@@ -503,7 +503,7 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 	fs.handover.settings = mountSettings{handoverVersion, options.Source, fs.lockspace, socketPath, options.AllowOther, options.Passthrough}
 	fs.advisory.interrupted = interruptedCalls{byKey: map[callKey]*interruptedCall{}, reservations: map[*reservation]*node{}}
 	fs.uses.uses = map[lockKey]*fileUse{}
-	fs.localLocks.mustRefuse = options.RefuseLocalLocks
+	fs.localLocks.mustRefuse, fs.localLocks.expectsFilter = options.RefuseLocalLocks, options.ExpectsLockFilter
 	fs.handover.successors = make(chan handoverSocket)
 	return fs, nil
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Tests that a mount from fstab refuses locks on directories and file leases, which Linux would keep local to the node.
+# Tests that a mount refuses locks on directories and FIFOs, and file leases, which Linux would keep local to the node.
 # It needs a guest, because the mount attaches BPF programs to the kernel's security hooks.
 # Usage: test/guest/local-locks.sh. LOFTLOCK_BINARY replaces the binary that is built from the checkout.
 set -euo pipefail
@@ -21,8 +21,8 @@ wait_for_guest 1
 run_in_guest 1 bash -e <<-'END'
 	cp /shared/loftlock /usr/bin
 	install /shared/mount-helper.sh /sbin/mount.fuse.loftlock
-	mkdir /source /refusing /permitting /bound
-	touch /source/file
+	mkdir /source /refusing /permitting /bound /manual
+	touch /source/file; mkfifo /source/fifo
 	systemd-run -q -u cluster loftlock cluster up --nodes 2 --dir /cluster --fence-method lease --failure-timeout 60s
 END
 wait_until 240 run_in_guest 1 'journalctl -u cluster -o cat | grep -q ^ready'
@@ -48,4 +48,7 @@ link_count=$(count_links)
 	echo "$link_count programs are attached after the restart: expected 2"
 	exit 1
 }
+run_in_guest 1 systemd-run -q loftlock mount --socket /cluster/node-2/loftlock.sock /source /manual </dev/null
+wait_until 240 run_in_guest 1 'test -e /manual/file'
+check_locks refused /manual
 echo passed

@@ -1,4 +1,4 @@
-"""Checks the locks that Linux grants without a FUSE request, on directories that contain "file".
+"""Checks the locks that Linux grants without a FUSE request, on directories that contain "file" and "fifo".
 
 Usage: local_locks.py refused|granted DIRECTORY...
 """
@@ -11,7 +11,7 @@ from collections.abc import Callable
 
 
 def expect_errno(path: str, call: Callable[[int], object], expected: int) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
+    descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
     actual = 0
     try:
         call(descriptor)
@@ -26,9 +26,10 @@ def expect_errno(path: str, call: Callable[[int], object], expected: int) -> Non
 def check_directory(directory: str, is_refused: bool) -> None:
     lock_errno, lease_errno = (errno.ENOLCK, errno.EINVAL) if is_refused else (0, 0)
     file = f"{directory}/file"
-    expect_errno(directory, lambda d: fcntl.flock(d, fcntl.LOCK_EX), lock_errno)
-    expect_errno(directory, lambda d: fcntl.lockf(d, fcntl.LOCK_SH), lock_errno)
-    expect_errno(directory, lambda d: fcntl.flock(d, fcntl.LOCK_UN), 0)
+    for path in (directory, f"{directory}/fifo"):
+        expect_errno(path, lambda d: fcntl.flock(d, fcntl.LOCK_EX), lock_errno)
+        expect_errno(path, lambda d: fcntl.lockf(d, fcntl.LOCK_SH), lock_errno)
+        expect_errno(path, lambda d: fcntl.flock(d, fcntl.LOCK_UN), 0)
     expect_errno(file, lambda d: fcntl.flock(d, fcntl.LOCK_EX), 0)
     expect_errno(file, lambda d: fcntl.lockf(d, fcntl.LOCK_SH), 0)
     expect_errno(file, lambda d: fcntl.fcntl(d, fcntl.F_GETLEASE), 0)

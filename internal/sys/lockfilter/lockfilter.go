@@ -1,5 +1,5 @@
 // Package lockfilter makes the kernel refuse the locks that it would grant on a FUSE file system without a request: locks
-// on directories, and file leases. It uses two programs of the BPF security module (journal/mount-local-locks.md).
+// on directories and FIFOs, and file leases. It uses two programs of the BPF security module (journal/mount-local-locks.md).
 package lockfilter
 
 import (
@@ -30,8 +30,8 @@ const (
 // Filter is attached until Close, or the end of the process. The garbage collector closes one that is unreachable.
 type Filter struct{ links []io.Closer }
 
-// Attach refuses, on the file system with st_dev device, each lock on a directory with ENOLCK and each F_SETLEASE with EINVAL.
-// It needs root.
+// Attach refuses, on the file system with st_dev device, each lock on anything but a regular file with ENOLCK, and each
+// F_SETLEASE with EINVAL. It needs root.
 func Attach(device uint64) (*Filter, error) {
 	modules, err := os.ReadFile(activeModulesPath)
 	if err != nil {
@@ -132,7 +132,7 @@ func buildPrograms(offsets fieldOffsets, device uint64) map[string]asm.Instructi
 		}, loadInode, asm.Instructions{
 			asm.LoadMem(asm.R3, asm.R2, offsets.inodeMode, asm.Half),
 			asm.And.Imm(asm.R3, unix.S_IFMT),
-			asm.JNE.Imm(asm.R3, unix.S_IFDIR, permitLabel),
+			asm.JEq.Imm(asm.R3, unix.S_IFREG, permitLabel),
 		}, refuseOnDevice(unix.ENOLCK)),
 		// The others are those of fcntl.
 		"file_fcntl": slices.Concat(asm.Instructions{

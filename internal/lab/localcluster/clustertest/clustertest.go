@@ -34,6 +34,9 @@ const (
 	maxLogLineCount = 60
 )
 
+// The mounts of a test attach no BPF program to the machine's kernel.
+func init() { _ = os.Setenv("LOFTLOCK_KEEP_LOCAL_LOCKS", "1") } // The name is valid.
+
 // crashPattern matches the output of a Go program that crashed or had a data race.
 var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
 
