@@ -72,7 +72,7 @@ type conversion struct {
 	kind      loftlock.Kind
 	previous  loftlock.Mode
 	heldLocks map[Name]*loftlock.Lock
-	// skippedLinks has the names that have had errLinkOfWaiter.
+	// skippedLinks has the names that have had errNameOfWaiter.
 	skippedLinks []Name
 }
 

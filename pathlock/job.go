@@ -15,7 +15,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 // The descendants of a tree lock's or enforced lock's holder form its job. They lock what the holder has in a lockspace
@@ -30,16 +29,11 @@ const holderQueryInterval = 100 * time.Millisecond
 // ExportJob changes the environment so that child processes can lock the paths that this process holds. Their locks then exclude
 // only each other, so the caller must keep its own until all its descendants have exited, as `loftlock run` does.
 func ExportJob(ctx context.Context, client *loftlock.Client) error {
-	ancestry, err := queryAncestry(ctx, client)
+	ancestry, err := (*session.Client)(client).QueryAncestry(ctx)
 	if err != nil {
 		return err
 	}
 	return os.Setenv(jobVariable, strings.TrimSpace(fmt.Sprint(os.Getenv(jobVariable), " ", ancestry.PID)))
-}
-
-func queryAncestry(ctx context.Context, client *loftlock.Client) (ancestry wire.Ancestry, err error) {
-	err = (*session.Client)(client).CallAdmin(ctx, wire.AdminRequest{Command: wire.AdminAncestors}, &ancestry)
-	return ancestry, err
 }
 
 func isExportedJob(pid int32) bool {
@@ -69,7 +63,7 @@ func queryRelatives(ctx context.Context, client *loftlock.Client, target loftloc
 	if err != nil || len(local) == 0 {
 		return found, err
 	}
-	ancestry, err := queryAncestry(ctx, client)
+	ancestry, err := (*session.Client)(client).QueryAncestry(ctx)
 	if errors.Is(err, loftlock.ErrUnavailable) {
 		return relatives{}, nil
 	}

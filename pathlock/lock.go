@@ -181,7 +181,7 @@ func (l *Lock) acquireNextName(ctx context.Context, kind loftlock.Kind, mode lof
 	} else {
 		granted, err = l.convertNextName(ctx, mode, isLink, options, request)
 	}
-	if errors.Is(err, errLinkOfWaiter) {
+	if errors.Is(err, errNameOfWaiter) {
 		l.conversion.skippedLinks = append(l.conversion.skippedLinks, name)
 		l.resolution.Names = slices.Delete(l.resolution.Names, len(l.locks), len(l.locks)+1)
 		return nil
@@ -203,14 +203,17 @@ func (l *Lock) requestName(
 	ctx context.Context, target loftlock.Resource, mode loftlock.Mode, options []loftlock.Option,
 ) (*loftlock.Lock, error) {
 	granted, err := l.client.Lock(ctx, target, mode, options...)
-	if !l.resolution.IsOnMount() || !errors.Is(err, loftlock.ErrWouldBlock) {
-		return granted, err
+	if l.resolution.IsOnMount() && errors.Is(err, loftlock.ErrWouldBlock) {
+		// The holder may be a closed file, which the kernel reports to its mount asynchronously.
+		if err := callStorage(ctx, l.resolution.waitForCloses); err != nil {
+			return nil, err
+		}
+		granted, err = l.client.Lock(ctx, target, mode, options...)
 	}
-	// The holder may be a closed file, which the kernel reports to its mount asynchronously.
-	if err := callStorage(ctx, l.resolution.waitForCloses); err != nil {
-		return nil, err
+	if errors.Is(err, loftlock.ErrWouldBlock) && session.HasIgnoreWaiters(options) {
+		return l.passPartialWaiters(ctx, target, mode, options)
 	}
-	return l.client.Lock(ctx, target, mode, options...)
+	return granted, err
 }
 
 // possibleLinkTimeout bounds the wait for a holder that may have nothing to do with the file, and may wait for the caller.

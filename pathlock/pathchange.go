@@ -226,6 +226,7 @@ func (l *Lock) listOtherHolders(ctx context.Context, name Name) ([]loftlock.Lock
 	dump, err := l.client.GetLocks(ctx, name.Resource(last.Kind()))
 	holders := slices.DeleteFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
 		return !holder.Mode.ConflictsWith(last.Mode()) || l.isOwnGrant(name, holder.Sequence) ||
+			linksearch.IsEnclosingHolder(name.Name, holder.Sequence, holder.Node, holder.PID) ||
 			l.resolution.IsOnMount() && holder.Node == l.client.Node() && int(holder.PID) == principal.GetPID() // its own flock(2)
 	})
 	if len(holders) == 0 || !l.resolution.exists {
@@ -248,5 +249,5 @@ func (l *Lock) isOwnGrant(name Name, sequence uint64) bool {
 			return true
 		}
 	}
-	return linksearch.IsEnclosingGrant(name.Name, sequence)
+	return false
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/client/session"
+	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
@@ -273,6 +274,15 @@ func (s *setRequest) requestName(ctx context.Context, position int, name session
 		request = s.files[index].requestPossibleLink
 	}
 	target := loftlock.Resource{Lockspace: name.Lockspace, Name: name.Name, Kind: loftlock.Kind(name.Kind)}
-	granted, err := request(ctx, target, loftlock.Mode(name.Mode), s.options)
+	mode := loftlock.Mode(name.Mode)
+	if isShared, err := linksearch.IsSharedWithEnclosingRun(ctx, s.client, s.files[index].listNamesFrom(target), mode); err != nil {
+		return nil, err
+	} else if isShared {
+		granted, err := request(ctx, target, mode, append(slices.Clip(s.options), loftlock.NoWait(), loftlock.IgnoreWaiters()))
+		if !errors.Is(err, loftlock.ErrWouldBlock) {
+			return (*session.Lock)(granted), err
+		}
+	}
+	granted, err := request(ctx, target, mode, s.options)
 	return (*session.Lock)(granted), err
 }

@@ -196,7 +196,7 @@ func (l *lister) requestListing(call adminCall, request *wire.AdminRequest) {
 	if request.Node != 0 {
 		members, position = []view.Member{*member}, nil
 	}
-	roots, viewer := call.client.listLiteralRoots(filter), call.client.getViewer()
+	viewer := call.client.getViewer()
 	call.finishAsync(func(ctx context.Context) (any, error) {
 		listing, err := l.collectListing(ctx, members, position, filter)
 		if err == nil && filter.NeedsBlockers {
@@ -207,7 +207,6 @@ func (l *lister) requestListing(call adminCall, request *wire.AdminRequest) {
 		if err == nil {
 			viewer.presentLocks(listing.Locks)
 		}
-		insertMountRoot(listing, roots)
 		return listing, cmp.Or(err, checkConcealment(filter, listing))
 	})
 }

@@ -7,11 +7,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math/bits"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
@@ -101,20 +98,7 @@ func (s Search) listOldLocks(ctx context.Context, filter loftlock.LockFilter) ([
 // MayHaveLinked reports whether a holder whose path cannot be examined must be taken for one of the file's links.
 func (s Search) MayHaveLinked(holder loftlock.ListedLock) bool {
 	isOld := time.Duration(holder.AgeSeconds)*time.Second >= time.Since(s.ChangeTime)-usualClockOffset
-	return (isOld || holder.WasReplayed) && !IsEnclosingGrant(holder.Name, holder.Sequence)
-}
-
-// EnclosingVariable lists the result of FormatGrant for each name that an enclosing `loftlock run` holds.
-const EnclosingVariable = "LOFTLOCK_ENCLOSING_GRANTS"
-
-// FormatGrant identifies a grant. Those of different names can have the same sequence number.
-func FormatGrant(name string, sequence uint64) string {
-	return fmt.Sprintf("%x:%d", crc32.ChecksumIEEE([]byte(name)), sequence)
-}
-
-// IsEnclosingGrant reports whether EnclosingVariable lists a grant.
-func IsEnclosingGrant(name string, sequence uint64) bool {
-	return slices.Contains(strings.Fields(os.Getenv(EnclosingVariable)), FormatGrant(name, sequence))
+	return (isOld || holder.WasReplayed) && !IsEnclosingHolder(holder.Name, holder.Sequence, holder.Node, holder.PID)
 }
 
 func (s Search) listLocks(ctx context.Context, filter loftlock.LockFilter) (loftlock.LockListing, error) {

@@ -9,6 +9,7 @@ import math
 import os
 import threading
 import time
+import zlib
 from collections.abc import Iterator
 from typing import Any
 
@@ -134,6 +135,13 @@ def _connect_through_restart(socket_path: str, timeout: float | None) -> Connect
             if time.monotonic() >= retry_deadline or isinstance(error.__cause__, PermissionError):
                 raise
         time.sleep(_RETRY_INTERVAL)
+
+
+def is_enclosing_holder(name: bytes, holder: dict[str, Any]) -> bool:
+    """Return whether `holder`, an entry of `name`, is an enclosing `loftlock run`."""
+    grant = f"{zlib.crc32(name):x}:{holder.get('sequence')}"
+    process = holder["pid"] and f"{holder.get('node')}/{holder['pid']}"  # all grants of a set
+    return not {grant, process}.isdisjoint(os.environ.get(ENCLOSING_VARIABLE, "").split())
 
 
 def create_locks_command(lockspace: bytes, name: bytes, kind: Kind) -> dict[str, str]:

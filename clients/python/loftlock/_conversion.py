@@ -16,10 +16,11 @@ from ._handle import Handle, LockRequest
 from ._hold import Hold, get_current_task
 from ._intention import Plan, list_intentions
 from ._interrupts import mutex, run_atomically
+from ._job import JobLockspaces
 from ._nameset import get_rank
 from ._path import Resolution, ResourceName
 from ._request import Request
-from ._resource import Mode
+from ._resource import Kind, Mode
 from ._steps import Steps, Wait
 
 # A conversion holds its later names while it waits for an earlier one, which is against the
@@ -96,7 +97,7 @@ class _ConversionHold(Hold):
                 (setattr, grant, "_handles", [request.handles[0] for request in self.requests]),
                 (setattr, grant, "_resolution", resolution),
                 (setattr, grant, "_pin", (grant._pin, resolution.pin)),
-                (setattr, self._hold, "_job_lockspaces", self._job_lockspaces),
+                (self._hold._job_lockspaces.update, self._job_lockspaces),
             )
             grant._watch.adopt_resolution(resolution)
         resolution.pin = None
@@ -126,9 +127,10 @@ class _ConversionHold(Hold):
         held = {member for intentions in self._hold.intentions for member in intentions.plan}
         return tuple(member for member in dict.fromkeys(plan) if member not in held)
 
-    def _adopt_job(self, lockspaces: dict[bytes, bytes]) -> Steps[None]:
+    def _adopt_job(self, lockspaces: JobLockspaces) -> Steps[None]:
         for name in self._held.names:
-            if lockspaces.get(name.name) != self._hold._job_lockspaces.get(name.name):
+            key = name.name, self._grant.kind
+            if lockspaces.get(key) != self._hold._job_lockspaces.get(key):
                 message = f"the lock of the enclosing job does not cover {self._mode.name}"
                 raise DeadlockError(message)
         return super()._adopt_job(lockspaces)
@@ -150,7 +152,7 @@ class _ConversionHold(Hold):
         ]
         return super()._release_names(kept_count)
 
-    def _acquire_name(self, name: ResourceName) -> Steps[None]:
+    def _acquire_name(self, name: ResourceName, kind: Kind | None = None) -> Steps[None]:
         if handle := self._held_handles.get(name):
             self.requests.append(_ConvertedName(handle))
             if not handle.mode.covers(target := name.select_mode(self._mode)):
@@ -212,7 +214,7 @@ class _ConversionHold(Hold):
             raise _LinkOfWaiterError
 
     def _request_dump(self, name: ResourceName) -> Steps[dict[str, Any]]:
-        lockspace = self._job_lockspaces.get(name.name, name.lockspace)
+        lockspace = self._get_lockspace(name, self._grant.kind)
         command = create_locks_command(lockspace, name.name, self._grant.kind)
         timeout = min(max(self.deadline - time.monotonic(), 0), _QUERY_TIMEOUT)
         return request_admin(self.connection, command, timeout)

@@ -29,7 +29,7 @@ from ._grant import Grant, release_grants
 from ._handle import LockRequest, wait_or_cancel
 from ._intention import Intentions, Plan, list_intentions
 from ._interrupts import mutex, reraise_interrupt
-from ._job import Member, find_job_lockspaces, is_in_job
+from ._job import JobLockspaces, Member, find_job_lockspaces, is_in_job
 from ._links import LinkSearch, add_links
 from ._nameset import NameSet
 from ._options import LockOptions
@@ -87,7 +87,7 @@ class Hold:
         self.requests: list[LockRequest] = []  # one for each name, or for the leading ones
         self.intentions: list[Intentions] = []
         self.guards: list[NameSet] = []  # of `tree` and `enforce`
-        self._job_lockspaces: dict[bytes, bytes] = {}  # of the names that an enclosing job holds
+        self._job_lockspaces: JobLockspaces = {}  # of the names that an enclosing job holds
         self._searched_links: tuple[int, int, int] | None = None  # see Resolution.get_links
         self._link_names: dict[bytes, bool] = {}
         self.connection: Connection
@@ -144,7 +144,7 @@ class Hold:
         if resolution.volume.is_nfs3:
             yield self._create_call(functools.partial(record_change_time, resolution))
 
-    def _adopt_job(self, lockspaces: dict[bytes, bytes]) -> Steps[None]:
+    def _adopt_job(self, lockspaces: JobLockspaces) -> Steps[None]:
         """Release all names if `lockspaces` is not the result of their find_job_lockspaces."""
         if lockspaces != self._job_lockspaces:
             self._job_lockspaces = lockspaces
@@ -187,7 +187,7 @@ class Hold:
         is_unsafe = (
             self.is_try or self.options.has_callback or resolution.volume.loftlock_mountpoint
         )
-        if len(resolution.names) - start < 2 or is_unsafe:
+        if len(resolution.names) - start < 2 or is_unsafe or self._job_lockspaces:
             return
         requests = [self._append_request(name, True) for name in resolution.names[start:]]
         with mutex:
@@ -377,7 +377,7 @@ class Hold:
         if self._link_names.get(name.name) is False:
             self.deadline = min(deadline, time.monotonic() + _POSSIBLE_LINK_TIMEOUT)
         try:
-            yield from self._acquire_name(name)
+            yield from self._acquire_kinds(name)
         except Timeout as error:
             if not self.options.byte_range:
                 modes = {kind: name.select_mode(mode) for kind, mode in self.options.modes.items()}
@@ -391,11 +391,25 @@ class Hold:
         if self.deadline:  # Otherwise cancel_check has ended the wait.
             self.deadline = deadline
 
-    def _acquire_name(self, name: ResourceName) -> Steps[None]:
+    def _get_lockspace(self, name: ResourceName, kind: Kind) -> bytes:
+        return self._job_lockspaces.get((name.name, kind), name.lockspace)
+
+    def _acquire_kinds(self, name: ResourceName) -> Steps[None]:
+        """Request the kinds of `name` separately if an enclosing job holds only some of them."""
+        kinds, start = self.options.modes, len(self.requests)
+        if len(kinds) == 1 or len({self._get_lockspace(name, kind) for kind in kinds}) == 1:
+            return (yield from self._acquire_name(name))
+        for kind in kinds:
+            yield from self._acquire_name(name, kind)
+        self.requests[start].handles = [request.handles[0] for request in self.requests[start:]]
+        del self.requests[start + 1 :]
+
+    def _acquire_name(self, name: ResourceName, kind: Kind | None = None) -> Steps[None]:
+        """Request `name` in `kind`, or in all kinds."""
         connection = self.connection
         needs_barrier = bool(self.resolution.volume.loftlock_mountpoint)
         while True:
-            request = self._append_request(name, self.is_try)
+            request = self._append_request(name, self.is_try, kind)
             interval = max(self.poll_interval, _MIN_CHECK_INTERVAL)
             while (check_time := time.monotonic() + interval) < self.deadline:
                 if (yield Wait(connection, request, check_time)):
@@ -425,22 +439,26 @@ class Hold:
             else:
                 raise error
 
-    def _append_request(self, name: ResourceName, is_try: bool) -> LockRequest:
+    def _append_request(
+        self, name: ResourceName, is_try: bool, only_kind: Kind | None = None
+    ) -> LockRequest:
         if sent := self.sent_request:
             self.requests.append(sent)
             self.sent_request = None
             return sent
         connection, options = self.connection, self.options
         modes = {kind: name.select_mode(mode) for kind, mode in options.modes.items()}
+        if only_kind is not None:
+            modes = {only_kind: modes[only_kind]}
         listeners: list[Callable[[bytes], None]] = []
         if options.has_callback:
-            listeners += [grant._run_callback for grant in self.grants]
+            listeners += [grant._run_callback for grant in self.grants if grant.kind in modes]
         request = LockRequest(connection, self.name, list(modes.values()), listeners)
         self.requests.append(request)
         flags = options.flags | (_wire.FLAG_TRY if is_try else 0)
         if connection.holds:  # _check_self_deadlock needs the ticket.
             flags |= _wire.FLAG_REPORT_QUEUED
-        lockspace = self._job_lockspaces.get(name.name, name.lockspace)
+        lockspace = self._get_lockspace(name, next(iter(modes)))
         target = _wire.encode_target(modes, lockspace, name.name)
         if options.labels:
             options.check_support(connection)

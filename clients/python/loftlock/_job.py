@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import os
 from typing import Any, NamedTuple, Protocol
 
@@ -17,6 +18,8 @@ from ._steps import Steps
 # The process IDs of the enclosing `loftlock run` commands whose descendants may lock their paths.
 _JOB_VARIABLE = "LOFTLOCK_JOBS"
 QUERY_INTERVAL = 0.1  # between two queries while the answer is incomplete
+
+JobLockspaces = dict[tuple[bytes, Kind], bytes]  # by name and kind
 
 
 class Member(NamedTuple):
@@ -151,20 +154,16 @@ def find_job_lockspace(hold: Requester, member: Member) -> Steps[bytes]:
 
 def find_job_lockspaces(
     hold: Requester, resolution: Resolution, modes: dict[Kind, Mode]
-) -> Steps[dict[bytes, bytes]]:
-    """Return the lockspace of each name that an exported job holds in every kind of `modes`.
+) -> Steps[JobLockspaces]:
+    """Return the lockspace of each name and kind that an exported job holds.
 
     If it holds the path, the other spellings follow, since another job's waiter may hold one.
     """
-    lockspaces: dict[bytes, bytes] = {}
-    for name in reversed(resolution.names):
+    lockspaces: JobLockspaces = {}
+    for name, (kind, mode) in itertools.product(reversed(resolution.names), modes.items()):
         is_spelling = name is resolution.names[0] or get_rank(name.name) == RANK_ABSOLUTE
-        found = {lockspaces.get(resolution.path_names[0].name, b"")} if is_spelling else {b""}
-        if found == {b""}:
-            found = set()
-            for kind, mode in modes.items():
-                member = Member(name.lockspace, name.name, kind, name.select_mode(mode))
-                found.add((yield from find_job_lockspace(hold, member)))
-        if len(found) == 1 and (lockspace := found.pop()):
-            lockspaces[name.name] = lockspace
+        lockspace = lockspaces.get((resolution.path_names[0].name, kind)) if is_spelling else None
+        member = Member(name.lockspace, name.name, kind, name.select_mode(mode))
+        if lockspace := lockspace or (yield from find_job_lockspace(hold, member)):
+            lockspaces[name.name, kind] = lockspace
     return lockspaces

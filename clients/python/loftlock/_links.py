@@ -16,7 +16,7 @@ import zlib
 from collections.abc import Callable
 from typing import Any
 
-from ._client import ENCLOSING_VARIABLE, request_admin
+from ._client import is_enclosing_holder, request_admin
 from ._coherence import MISSING_ERRORS, revalidate_path, translate_errors
 from ._connection import Connection
 from ._errors import UnavailableError
@@ -62,7 +62,6 @@ class LinkSearch:
         """Map the name of each locked hard link to True, and each that may be one to False."""
         links = {}
         min_age = time.time() - self._file.st_ctime - _USUAL_CLOCK_OFFSET
-        enclosing_grants = os.environ.get(ENCLOSING_VARIABLE, "").split()
         for tree in self._volume.trees:
             known = yield create_call(functools.partial(self._list_known_directories, tree))
             holders = yield from self._list_holders(known, 0)
@@ -71,10 +70,10 @@ class LinkSearch:
             for holder, candidates in zip(holders, results):
                 is_old = _may_be_older(holder, min_age)
                 for name, is_link in candidates.items():
-                    grant = f"{zlib.crc32(name):x}:{holder.get('sequence')}"
-                    if not name and is_old:
+                    may_be_link = is_old and not is_enclosing_holder(name, holder)
+                    if not name and may_be_link:
                         self.concealed_holders.append(holder)
-                    elif is_link or (is_link is None and is_old and grant not in enclosing_grants):
+                    elif is_link or (is_link is None and may_be_link):
                         links[name] = bool(is_link)
         return links
 

@@ -4,10 +4,9 @@ from __future__ import annotations
 
 import os
 import time
-import zlib
 from typing import Any
 
-from ._client import ENCLOSING_VARIABLE, create_locks_command, request_admin
+from ._client import create_locks_command, is_enclosing_holder, request_admin
 from ._connection import Connection
 from ._errors import ConnectionClosedError, UnavailableError
 from ._interrupts import reraise_interrupt
@@ -104,7 +103,6 @@ class PathWatch:
     ) -> Steps[None]:
         """Set `change` if one of `names` has a conflicting holder that is not in `own_grants`."""
         deadline = time.monotonic() + _QUERY_TIMEOUT
-        enclosing_grants = os.environ.get(ENCLOSING_VARIABLE, "").split()
 
         def request_dump(name: ResourceName) -> Steps[dict[str, Any]]:
             command = create_locks_command(name.lockspace, name.name, self._kind)
@@ -116,7 +114,7 @@ class PathWatch:
                 for holder in (yield from request_dump(name))["granted"]
                 if Mode.parse(holder["mode"]).conflicts_with(mode)
                 and (name.name, holder.get("sequence")) not in own_grants
-                and f"{zlib.crc32(name.name):x}:{holder.get('sequence')}" not in enclosing_grants
+                and not is_enclosing_holder(name.name, holder)
             }
             if self._resolution.volume.loftlock_mountpoint:  # The process may have a flock(2) too.
                 holders = {h for h in holders if h[:2] != (os.getpid(), connection.node)}

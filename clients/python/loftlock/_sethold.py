@@ -165,7 +165,7 @@ class SetHold(Hold):
             resolution = file.create_resolution()
             lockspaces = yield from find_job_lockspaces(self, resolution, {kind: file.mode})
             file.members = [
-                ((rank, name, lockspaces.get(name, lockspace)), mode)
+                ((rank, name, lockspaces.get((name, kind), lockspace)), mode)
                 for (rank, name, lockspace), mode in file.members
             ]
 

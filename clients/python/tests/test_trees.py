@@ -213,6 +213,17 @@ class TreeTest(TreeTestCase):
         """
         self.assertEqual(self.run_locked(1, "--tree", self.tree, sys.executable, "-c", script), 0)
 
+    def test_descendant_locks_more_kinds_than_its_job(self):
+        script = (
+            "import subprocess, sys; from loftlock import FileLock\n"
+            "with FileLock(sys.argv[1], 20, {'open': 'EX', 'write': 'EX'}):\n"
+            "    sys.exit(subprocess.run(sys.argv[2:]).returncode)"
+        )
+        probe = [get_binary(), "run", "--socket", self.cluster.get_socket_path(2), "-n", "-E9"]
+        probe += ["--kind", "open", self.tree, "true"]
+        arguments = ["--tree", self.tree, sys.executable, "-c", script, self.tree, *probe]
+        self.assertEqual(self.run_locked(1, *arguments), 9)
+
     def test_set_with_nested_members(self):
         shot = os.path.dirname(self.frame)
         for outer, inner in ((Mode.EX, Mode.EX), (Mode.EX, Mode.PR), (Mode.PR, Mode.PR)):

@@ -89,6 +89,11 @@ func HasNoWait(options []Option) bool {
 	return MergeOptions(Option{}, options...).flags&wire.FlagTry != 0
 }
 
+// HasIgnoreWaiters reports whether options include [IgnoreWaiters].
+func HasIgnoreWaiters(options []Option) bool {
+	return MergeOptions(Option{}, options...).flags&wire.FlagIgnoreWaiters != 0
+}
+
 // merge adds options to o. A later value replaces an earlier one.
 func (o *Option) merge(options []Option) {
 	for index := range options {

@@ -72,13 +72,16 @@ func (e *SetError) Error() string { return fmt.Sprintf("name %q: %v", e.Name, e.
 
 func (e *SetError) Unwrap() error { return e.Err }
 
+// MemberRequest requests a member after a conflict. member has the resource of the requested one at index, in a mode
+// that covers all duplicates.
+type MemberRequest func(ctx context.Context, index int, member SetMember) (*Lock, error)
+
 // Set acquires several locks. It is not safe for concurrent use.
 type Set struct {
 	Client  *Client
 	Options []Option
 	// RequestMember, unless it is nil, replaces the request with Options that follows a conflict.
-	// member has the resource of the requested one at index, in a mode that covers all duplicates.
-	RequestMember func(ctx context.Context, index int, member SetMember) (*Lock, error)
+	RequestMember MemberRequest
 
 	// entries is in locking order. None from heldEnd on has a lock.
 	entries []setEntry
@@ -98,6 +101,9 @@ func CheckSetSize(memberCount int) error {
 // Acquire makes the set hold exactly members, and returns the lock of each. It keeps the locks of an earlier call that
 // are still needed, if the locking order allows that. After an error the set holds nothing.
 func (s *Set) Acquire(ctx context.Context, members []SetMember) ([]*Lock, error) {
+	if s.RequestMember == nil {
+		s.RequestMember, _ = ctx.Value(memberRequestKey{}).(MemberRequest)
+	}
 	entries, positions, err := sortMembers(members)
 	if err == nil {
 		s.adoptEntries(entries)

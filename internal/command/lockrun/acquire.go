@@ -63,8 +63,11 @@ func acquireLock(ctx context.Context, options Options, shared sharedConnection) 
 	for {
 		lock, err := requestLock(ctx, client, options)
 		refusal, isRefused := errors.AsType[*loftlock.MemoryLimitError](err)
+		// Once the lock is held, Options.Timeout has ended. A restart of the daemon only delays the answers.
+		if err == nil {
+			err = exportGrants(context.WithoutCancel(ctx), client, options, lock)
+		}
 		if err == nil && options.Scope != (pathlock.Scope{}) && !options.ReleasesOnExit {
-			// The lock is held, so Options.Timeout has ended. A restart of the daemon only delays the answer.
 			err = pathlock.ExportJob(context.WithoutCancel(ctx), client)
 		}
 		switch {

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
@@ -239,22 +240,8 @@ func requestSet(ctx context.Context, client *loftlock.Client, options Options) (
 		target := loftlock.Resource{Lockspace: member.File.Lockspace, Name: member.File.Path, Kind: member.Kind}
 		members[index] = loftlock.SetMember{Resource: target, Mode: member.Mode}
 	}
-	return client.LockAll(ctx, members, lockOptions...)
-}
-
-// maxExportedCount files keep linksearch.EnclosingVariable well below the kernel's limit of 128 KiB for one variable.
-const maxExportedCount = 512
-
-// listSequences returns the grants of lock that a nested run can learn. A single lock was requested for name.
-func listSequences(name string, lock heldLock) map[pathlock.Name]uint64 {
-	pathLock, hasPaths := lock.(interface {
-		Sequences() map[pathlock.Name]uint64
-	})
-	if !hasPaths {
-		return map[pathlock.Name]uint64{{Name: name}: lock.Sequence()}
-	}
-	if set, isSet := lock.(*pathlock.Set); isSet && set.Len() > maxExportedCount {
-		return nil
-	}
-	return pathLock.Sequences()
+	return client.LockAll(session.WithMemberRequest(ctx, func(ctx context.Context, index int, member session.SetMember) (*session.Lock, error) {
+		lock, err := requestOpaqueName(ctx, client, members[index].Resource, loftlock.Mode(member.Mode), lockOptions)
+		return (*session.Lock)(lock), err
+	}), members, lockOptions...)
 }

@@ -1,6 +1,7 @@
 package lockrun
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
@@ -17,12 +19,33 @@ import (
 // reconnectInterval separates the attempts of connectThroughRestart.
 const reconnectInterval = 100 * time.Millisecond
 
-// exportGrants adds lock, which was requested for name, to linksearch.EnclosingVariable.
-func exportGrants(name string, lock heldLock) error {
-	sequences := listSequences(name, lock)
-	fields := strings.Fields(os.Getenv(linksearch.EnclosingVariable))
-	for held, sequence := range sequences {
-		fields = append(fields, linksearch.FormatGrant(held.Name, sequence))
+// A set exports its single grants, which a daemon that cannot see its process needs, only within these limits. The kernel
+// allows 128 KiB for one variable.
+const maxExportedFileCount, maxInheritedLength = 512, 8 << 10
+
+// exportGrants adds lock to linksearch.EnclosingVariable.
+func exportGrants(ctx context.Context, client *loftlock.Client, options Options, lock heldLock) error {
+	inherited := os.Getenv(linksearch.EnclosingVariable)
+	fields, sequences := strings.Fields(inherited), map[pathlock.Name]uint64{}
+	switch held := lock.(type) {
+	case *loftlock.Lock:
+		sequences[pathlock.Name{Name: options.Resource.Name}] = held.Sequence()
+	case *pathlock.Lock:
+		sequences = held.Sequences()
+	case *pathlock.Set:
+		if held.Len() <= maxExportedFileCount && len(inherited) <= maxInheritedLength {
+			sequences = held.Sequences()
+		}
+	}
+	for name, sequence := range sequences {
+		fields = append(fields, linksearch.FormatGrant(name.Name, sequence))
+	}
+	if options.Set != nil {
+		ancestry, err := (*session.Client)(client).QueryAncestry(ctx)
+		if err != nil {
+			return err
+		}
+		fields = append(fields, linksearch.FormatProcess(client.Node(), ancestry.PID))
 	}
 	return os.Setenv(linksearch.EnclosingVariable, strings.Join(fields, " "))
 }
@@ -32,7 +55,7 @@ func exportGrants(name string, lock heldLock) error {
 func shareEnclosingLock(
 	ctx context.Context, client *loftlock.Client, options Options, request func(...loftlock.Option) (heldLock, error),
 ) (heldLock, error) {
-	if os.Getenv(linksearch.EnclosingVariable) == "" || options.Mode.ConflictsWith(options.Mode) {
+	if !linksearch.MayShareEnclosingLock(options.Mode) {
 		return nil, loftlock.ErrWouldBlock
 	}
 	lock, err := request(loftlock.NoWait())
@@ -43,22 +66,25 @@ func shareEnclosingLock(
 	if err != nil {
 		return nil, err
 	}
-	for index, target := range slices.Backward(targets) {
-		isShared, err := isSharedWithEnclosingRun(ctx, client, target, options.Mode)
-		if err != nil {
-			return nil, err
-		}
-		if !isShared {
-			continue
-		}
-		lock, err := request(loftlock.NoWait(), loftlock.IgnoreWaiters())
-		if errors.Is(err, loftlock.ErrWouldBlock) && index > 0 && index == len(targets)-1 && options.Scope == (pathlock.Scope{}) {
-			// A waiter already holds a name that only this spelling has. The last name identifies the file.
-			return client.Lock(ctx, target, options.Mode, loftlock.NoWait(), loftlock.IgnoreWaiters(), loftlock.WithLabels(options.Labels))
-		}
-		return lock, err
+	if isShared, err := linksearch.IsSharedWithEnclosingRun(ctx, client, targets, options.Mode); !isShared {
+		return nil, cmp.Or(err, loftlock.ErrWouldBlock)
 	}
-	return nil, loftlock.ErrWouldBlock
+	return request(loftlock.NoWait(), loftlock.IgnoreWaiters())
+}
+
+// requestOpaqueName follows a conflict of a set's member, and passes the waiters like shareEnclosingLock.
+func requestOpaqueName(
+	ctx context.Context, client *loftlock.Client, target loftlock.Resource, mode loftlock.Mode, options []loftlock.Option,
+) (*loftlock.Lock, error) {
+	if isShared, err := linksearch.IsSharedWithEnclosingRun(ctx, client, []loftlock.Resource{target}, mode); err != nil {
+		return nil, err
+	} else if isShared {
+		lock, err := client.TryLock(ctx, target, mode, append(slices.Clip(options), loftlock.IgnoreWaiters())...)
+		if !errors.Is(err, loftlock.ErrWouldBlock) {
+			return lock, err
+		}
+	}
+	return client.Lock(ctx, target, mode, options...)
 }
 
 // listResources returns the resources of the lock in locking order.
@@ -76,17 +102,6 @@ func listResources(ctx context.Context, client *loftlock.Client, options Options
 		}
 	}
 	return targets, nil
-}
-
-// isSharedWithEnclosingRun waits until the holders of target are known, which they are not while its master is silent.
-func isSharedWithEnclosingRun(
-	ctx context.Context, client *loftlock.Client, target loftlock.Resource, mode loftlock.Mode,
-) (bool, error) {
-	dump, err := linksearch.WaitForLocalHolders(ctx, client, func() (loftlock.LockDump, error) { return client.GetLocks(ctx, target) })
-	return slices.ContainsFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
-		return holder.Mode.Covers(mode) && !holder.Mode.ConflictsWith(mode) && holder.Node == client.Node() &&
-			linksearch.IsEnclosingGrant(target.Name, holder.Sequence)
-	}), err
 }
 
 // connectThroughRestart repeats a failed connection or greeting inside another run, whose job must survive a restart

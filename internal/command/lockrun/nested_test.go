@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
@@ -45,6 +47,59 @@ func TestNestedSharedRunPassesWriter(t *testing.T) {
 			writer.expectExit(0, "")
 		})
 	}
+}
+
+// startNestedJob returns a job that runs script under a run with outerArguments, once writerArguments wait for that.
+func startNestedJob(t *testing.T, outerArguments, writerArguments, script string) (outer, writer *job) {
+	t.Helper()
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 2})
+	outer = newJob(t, cluster.GetSocketPath(1), "sh", "-c", `mkdir shot && touch shot/plate.1 && ln -s shot link && exec "$LOFTLOCK" run `+
+		outerArguments+` -c "$0"`, `echo started; until [ -e continue ]; do sleep 0.01; done; `+script).start()
+	outer.waitForText("stdout", "started")
+	writer = newJob(t, cluster.GetSocketPath(2), "sh", "-c", `cd "$0" && exec "$LOFTLOCK" run `+writerArguments+" true", outer.Dir).start()
+	ctx, client := clustertest.NewContext(t), clustertest.Dial(t, cluster, 2)
+	clustertest.WaitUntil(t, "the writer waits", func() bool {
+		listing, _ := client.ListLocks(ctx, loftlock.LockFilter{WaitingOnly: true})
+		return len(listing.Locks) == 1
+	})
+	outer.createFile("continue")
+	return outer, writer
+}
+
+func TestNestedSharedSetsPassWriter(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ outer, writer, inner string }{
+		"LargeOuterSet": {"--read shot/plate.# --frames 1-600", "shot/plate.1", "-s shot/plate.1"},
+		"InnerSet":      {"-s shot/plate.1", `"$PWD/link/plate.1"`, `--read "$PWD/link/plate.1" --write other`},
+		"OpaqueSets":    {"--exact --read plate --read matte", "--exact plate", "--exact --read plate --write other"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			outer, writer := startNestedJob(t, test.outer, test.writer, `"$LOFTLOCK" run -w 20 `+test.inner+" true")
+			outer.expectExit(0, "")
+			writer.expectExit(0, "")
+		})
+	}
+}
+
+func TestNestedReaderThatPassesWriterHoldsItsPath(t *testing.T) {
+	t.Parallel()
+	outer, writer := startNestedJob(t, "-s --close shot/plate.1", `"$PWD/link/plate.1"`,
+		`"$LOFTLOCK" run -s "$PWD/link/plate.1" -c 'echo held; until [ -e finish ]; do sleep 0.01; done' & until grep -q held stdout; do sleep 0.01; done`)
+	outer.expectExit(0, "")
+	requireSuccess(t, writer.Process.Signal(unix.SIGTERM))
+	writer.expectExit(128+int(unix.SIGTERM), "")
+	probe := newJob(t, "", "sh", "-c", `cd "$0"; "$LOFTLOCK" run -n --tree shot true || { rm shot/plate.1; "$LOFTLOCK" run -n link/plate.1 true; }`, outer.Dir)
+	probe.Env = writer.Env
+	probe.start().expectExit(1, "")
+	outer.createFile("finish")
+}
+
+func TestNestedSetsExportShortVariable(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 1})
+	newJob(t, cluster.GetSocketPath(1), "sh", "-c", `touch $(seq -f plate.%g 500) $(seq -f beauty.%g 500) &&
+		"$LOFTLOCK" run --read plate.# --frames 1-500 "$LOFTLOCK" run --write beauty.# --frames 1-500 true &&
+		"$LOFTLOCK" run --read plate.# --frames 1-600 -c 'test -n "$`+linksearch.EnclosingVariable+`"'`).start().expectExit(0, "")
 }
 
 func TestNestedRunStartsDuringRestart(t *testing.T) {

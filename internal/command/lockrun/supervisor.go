@@ -30,8 +30,6 @@ const (
 	// terminationTimeout is how long a stopped command that was asked to
 	// terminate waits for the lease before it is killed.
 	terminationTimeout = 2 * time.Second
-	// unlockTimeout bounds the wait for the confirmation of the release.
-	unlockTimeout = 10 * time.Second
 )
 
 // supervisor is the process that owns the lock and the descendants.
@@ -51,7 +49,8 @@ type supervisor struct {
 	children    chan childEvent
 	commandPID  int // zero before its start and after its exit
 	outcome     *controlPacket
-	isEmpty     bool // no descendant is left
+	exitTime    time.Time // of the command
+	isEmpty     bool      // no descendant is left
 	isSuspended bool
 	// wasInterrupted is true if a signal ended the command or an orphaned descendant, perhaps amid a write.
 	wasInterrupted bool
@@ -78,13 +77,7 @@ func runSupervisor(options Options, shared sharedConnection, control controlSock
 		outcome = s.superviseCommand(options.Command)
 	}
 	if s.lock != nil {
-		if err := s.releaseLock(); errors.Is(err, pathlock.ErrFlush) {
-			outcome = newFailureOutcome(failure{ExitIOError, err})
-		} else if errors.Is(err, pathlock.ErrPathChanged) && outcome.ExitCode == 0 {
-			outcome = newFailureOutcome(failure{ExitLockLost, err})
-		} else if errors.Is(err, pathlock.ErrPathChanged) {
-			s.control.sendPacket(controlPacket{Type: packetNotice, Message: err.Error()})
-		}
+		outcome = s.releaseLock(outcome)
 	}
 	outcome.Type = packetExit
 	s.control.sendPacket(*outcome)
@@ -167,8 +160,7 @@ func (s *supervisor) superviseCommand(arguments []string) *controlPacket {
 		return newFailureOutcome(failure{ExitExecFailure, err})
 	}
 	alarm, err := boottime.NewAlarm()
-	err = errors.Join(err, processtree.BecomeSubreaper(), exportGrants(s.options.Resource.Name, s.lock),
-		os.Setenv(sequenceVariable, strconv.FormatUint(s.lock.Sequence(), 10)))
+	err = errors.Join(err, processtree.BecomeSubreaper(), os.Setenv(sequenceVariable, strconv.FormatUint(s.lock.Sequence(), 10)))
 	if err != nil {
 		return newFailureOutcome(failure{ExitSystemError, err})
 	}
@@ -210,6 +202,9 @@ func (s *supervisor) enforceLease(alarm *boottime.Alarm) *controlPacket {
 			runTime = restopInterval
 		} else {
 			terminationTimer = nil
+		}
+		if s.outcome != nil && !s.detachFrontend() {
+			runTime = min(runTime, helperPollInterval)
 		}
 		alarm.Reset(runTime)
 		signals := s.signals
@@ -260,15 +255,10 @@ func (s *supervisor) handleChildEvent(event childEvent) {
 	if event.outcome == nil {
 		return
 	}
-	s.outcome, s.commandPID = event.outcome, 0
+	s.outcome, s.commandPID, s.exitTime = event.outcome, 0, time.Now()
 	if s.outcome.Signal == unix.SIGKILL && s.client.Suspended() { // A local fence kills the command before this process.
 		s.outcome = newFailureOutcome(failure{ExitLockLost,
 			fmt.Errorf("%w: the command was killed after the node's lease had expired", loftlock.ErrLockLost)})
-	}
-	if !s.isEmpty { // As with flock(1), the frontend exits and the descendants keep the lock.
-		releaseInheritedDescriptors(s.shared)
-		s.outcome.Type = packetDetach
-		s.control.sendPacket(*s.outcome)
 	}
 }
 
@@ -294,26 +284,4 @@ func (s *supervisor) killDescendants(outcome *controlPacket) *controlPacket {
 		return true
 	})
 	return outcome
-}
-
-// releaseLock waits for the confirmation, so that the caller's next request sees
-// the release, unless the node is suspended or a signal arrives.
-func (s *supervisor) releaseLock() error {
-	if s.wasInterrupted {
-		_ = s.lock.InvalidateValue() // It fails for a reader, whose death leaves the value block valid.
-	}
-	remaining, _ := s.client.Lease()
-	ctx, cancel := context.WithTimeout(context.Background(), unlockTimeout)
-	defer cancel()
-	if remaining == 0 {
-		cancel()
-	}
-	go func() {
-		defer cancel()
-		select {
-		case <-s.signals:
-		case <-ctx.Done():
-		}
-	}()
-	return s.lock.Unlock(ctx) // After any error the closing of the connection releases the lock.
 }

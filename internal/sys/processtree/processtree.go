@@ -149,6 +149,9 @@ func (t *Tree) visitAll(visit func(processStat)) (isComplete bool) {
 	return isComplete
 }
 
+// ListChildren returns the children of the root, even unreaped ones.
+func (t *Tree) ListChildren() []int { return t.listChildren(t.rootPID) }
+
 // HasChildren reports whether the root has a child, even an unreaped one.
 func (t *Tree) HasChildren() bool { return len(t.listChildren(t.rootPID)) > 0 }
 

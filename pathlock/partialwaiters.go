@@ -8,20 +8,41 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 )
 
-// A conversion holds its later names while it waits for an earlier one, which is against the locking order. So the
-// holder of that earlier name can be a caller that waits for the converting lock.
+// A waiter for a file holds its earlier names. A conversion, or a request inside a run that holds the file, may need
+// one of those, although that waiter cannot continue before it.
 
 // waiterCheckInterval separates the searches for such a caller while a conversion waits.
 const waiterCheckInterval = 250 * time.Millisecond
 
-// errLinkOfWaiter says that the conversion does not need a hard link's name, because all its holders wait for the lock.
-var errLinkOfWaiter = errors.New("the hard link is locked only by waiters")
+// errNameOfWaiter says that a lock does not need a name, because all its holders wait for one of the later names.
+var errNameOfWaiter = errors.New("the name is held only by waiters")
 
 type processID struct {
 	node uint32
 	pid  int32
+}
+
+// listNamesFrom returns the resources of the name of first and of those after it.
+func (l *Lock) listNamesFrom(first loftlock.Resource) (targets []loftlock.Resource) {
+	for _, name := range l.resolution.Names {
+		if len(targets) > 0 || name.Name == first.Name {
+			targets = append(targets, l.getTarget(name, first.Kind))
+		}
+	}
+	return targets
+}
+
+// passPartialWaiters follows a failed try-lock with IgnoreWaiters. If only waiters hold target, it takes that in NL: the
+// later names exclude them, and all who share those.
+func (l *Lock) passPartialWaiters(ctx context.Context, target loftlock.Resource, mode loftlock.Mode, options []loftlock.Option) (*loftlock.Lock, error) {
+	targets := l.listNamesFrom(target)
+	if errors.Is(checkWaiters(ctx, l.client, targets, slices.Repeat([]loftlock.Mode{mode}, len(targets)), true), errNameOfWaiter) {
+		mode = loftlock.NL
+	}
+	return l.client.Lock(ctx, target, mode, options...) // The waiter may also have left.
 }
 
 // watchWaiters calls request, which waits for the next name of l, and cancels it once checkWaiters fails.
@@ -62,13 +83,14 @@ func (l *Lock) listRemainingNames(mode loftlock.Mode) (targets []loftlock.Resour
 	return targets, modes
 }
 
-// checkWaiters returns errLinkOfWaiter or ErrDeadlock if the holders of targets[0] wait for one of the other targets.
-// The arguments are from listRemainingNames. An unanswered query shows neither.
-func checkWaiters(ctx context.Context, client *loftlock.Client, targets []loftlock.Resource, modes []loftlock.Mode, isGainedLink bool) error {
+// checkWaiters returns ErrDeadlock if a holder of targets[0] waits for one of the other targets, or with mayOmit
+// errNameOfWaiter if all do. modes is as from listRemainingNames. An unanswered query shows neither.
+func checkWaiters(ctx context.Context, client *loftlock.Client, targets []loftlock.Resource, modes []loftlock.Mode, mayOmit bool) error {
 	dumps := make([]loftlock.LockDump, len(targets))
 	for index, target := range slices.Backward(targets) {
 		dumps[index], _ = client.GetLocks(ctx, target)
 	}
+	isComplete := linksearch.HasAllHolders(dumps[0])
 	holders := slices.DeleteFunc(dumps[0].Granted, func(holder loftlock.LockEntry) bool { return !holder.Mode.ConflictsWith(modes[0]) })
 	holderCounts, waiterCounts := countByProcess(holders), map[processID]int{}
 	for index := 1; index < len(dumps); index++ {
@@ -80,7 +102,7 @@ func checkWaiters(ctx context.Context, client *loftlock.Client, targets []loftlo
 		laterHolderCounts := countByProcess(dump.Granted)
 		for process, count := range countByProcess(dump.Waiting[firstBlocked:]) {
 			waiterCounts[process] += count
-			if !isGainedLink && holderCounts[process] > laterHolderCounts[process] {
+			if !mayOmit && holderCounts[process] > laterHolderCounts[process] {
 				return fmt.Errorf("%w: process %d on node %d holds this name, and waits for the lock under another", loftlock.ErrDeadlock, process.pid, process.node)
 			}
 		}
@@ -89,8 +111,8 @@ func checkWaiters(ctx context.Context, client *loftlock.Client, targets []loftlo
 		process := processID{holder.Node, holder.PID}
 		return holder.PID == 0 || holderCounts[process] > waiterCounts[process]
 	}
-	if isGainedLink && len(holders) > 0 && dumps[0].DemotedNode == 0 && dumps[0].OmittedCount == 0 && !slices.ContainsFunc(holders, isUnproven) {
-		return errLinkOfWaiter
+	if mayOmit && len(holders) > 0 && isComplete && !slices.ContainsFunc(holders, isUnproven) {
+		return errNameOfWaiter
 	}
 	return nil
 }
