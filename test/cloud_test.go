@@ -78,9 +78,13 @@ func (w *cloudWorker) startPreemptionUnit(checkProgram string) {
 }
 
 func TestWorkersOfOneImageRestartDrainAndAreFenced(t *testing.T) {
-	c, directory := startCluster(t, localcluster.Options{NodeCount: 3, FailureTimeout: membership.DefaultFailureTimeout}), t.TempDir()
+	directory := t.TempDir()
 	fenceLog, notice := filepath.Join(directory, "fenced"), filepath.Join(directory, "notice")
 	agent := writeScript(t, `echo "$*" >>`+fenceLog)
+	c := startCluster(t, localcluster.Options{
+		NodeCount: 3, FailureTimeout: membership.DefaultFailureTimeout,
+		Settings: map[string]any{"fence.allow": []config.FenceCommand{{Agent: agent, Arguments: []string{"{machine_id}"}}}},
+	})
 	preempted, deleted := c.startCloudWorker("i-1", agent), c.startCloudWorker("i-2", agent)
 	client, lock := preempted.lock(newResource("first"))
 	otherClient, _ := deleted.lock(newResource("second"))

@@ -110,6 +110,24 @@ type Fence struct {
 	// StatusInterval is how often this node, as the coordinator, checks each server's devices. Zero means never.
 	StatusInterval time.Duration `toml:"status_interval"`
 	Devices        []FenceDevice `toml:"device,omitempty"`
+	// AllowedCommands are those of other nodes that this one may run as the coordinator.
+	AllowedCommands []FenceCommand `toml:"allow,omitempty"`
+}
+
+// FenceCommand is the TOML form of an element of fence.Allowlist.Commands.
+type FenceCommand struct {
+	Agent      string            `toml:"agent"`
+	Arguments  []string          `toml:"arguments,omitempty"`
+	Parameters map[string]string `toml:"parameters,omitempty"`
+}
+
+// ListAllowedCommands returns the node's own commands with their placeholders, and AllowedCommands.
+func (f *Fence) ListAllowedCommands() []fence.Device {
+	commands := f.GetConfig().ListCommands()
+	for _, allowed := range f.AllowedCommands {
+		commands = append(commands, fence.Device{Agent: allowed.Agent, Arguments: allowed.Arguments, Parameters: allowed.Parameters})
+	}
+	return commands
 }
 
 // FenceDevice is the TOML form of fence.Device.
@@ -251,7 +269,7 @@ func parseConfig(content string) (*Config, error) {
 func checkTables(content string) error {
 	var values struct {
 		AddressOverrides any `toml:"address_overrides"`
-		Fence            struct{ Device []struct{ Parameters any } }
+		Fence            struct{ Device, Allow []struct{ Parameters any } }
 	}
 	_, err := toml.Decode(content, &values)
 	checkTable := func(key string, value any) {
@@ -262,6 +280,9 @@ func checkTables(content string) error {
 	checkTable("address_overrides", values.AddressOverrides)
 	for _, device := range values.Fence.Device {
 		checkTable("fence.device.parameters", device.Parameters)
+	}
+	for _, allowed := range values.Fence.Allow {
+		checkTable("fence.allow.parameters", allowed.Parameters)
 	}
 	return err
 }
@@ -282,6 +303,9 @@ func (c *Config) resolvePaths(directory string) {
 	}
 	for index := range c.Fence.Devices {
 		addProgram(&c.Fence.Devices[index].Agent)
+	}
+	for index := range c.Fence.AllowedCommands {
+		addProgram(&c.Fence.AllowedCommands[index].Agent)
 	}
 	if len(c.Fence.PostFenceCommand) > 0 {
 		addProgram(&c.Fence.PostFenceCommand[0])

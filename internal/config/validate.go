@@ -242,6 +242,9 @@ func (f *Fence) normalize() error {
 	if err != nil {
 		return err
 	}
+	if index := slices.IndexFunc(f.AllowedCommands, func(allowed FenceCommand) bool { return allowed.Agent == "" }); index >= 0 {
+		return fmt.Errorf("table %d of [[fence.allow]] has no agent", index+1)
+	}
 	if err := f.GetConfig().Validate(); err != nil {
 		return fmt.Errorf("[fence]: %w", err)
 	}

@@ -40,6 +40,7 @@ func (d *Daemon) startMembership(keys config.Keyring) (err error) {
 			RestartTimeout:              d.config.RestartTimeout,
 			DisablesDemotion:            !d.config.Demotion,
 			Fence:                       d.fencing.config,
+			AllowedCommands:             d.config.Fence.ListAllowedCommands(),
 			Logger:                      d.logger,
 			GetLoadReport:               d.getLoadReport,
 			GetSuspects:                 d.demotion.getSuspects,

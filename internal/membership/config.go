@@ -62,6 +62,8 @@ type Config struct {
 	DisablesDemotion bool
 	// Fence says how the coordinator fences this node.
 	Fence fence.Config
+	// AllowedCommands are those that this node runs as the coordinator besides the ones of Fence; see fence.Allowlist.
+	AllowedCommands []fence.Device
 	// Logger must not block; see package logqueue.
 	Logger *slog.Logger
 

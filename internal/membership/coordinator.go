@@ -185,6 +185,8 @@ func (m *Machine) startCoordinator() {
 			c.sessions[member.ID].grantTime = deathTime
 		}
 	}
+	c.reportForbiddenFence(current.Members...)
+	c.reportForbiddenFence(current.Workers...)
 	c.updateRestartDeadline()
 	c.restoreSuspicions(new(m.newSnapshotReport()))
 	c.applyResumption()

@@ -11,11 +11,12 @@ func (m *Machine) ListFenceMembers() (members []fence.Member, isFencePending boo
 	if m.coordinator == nil {
 		return nil, false
 	}
+	allowlist := m.coordinator.getAllowlist()
 	for _, member := range m.coordinator.getState().Members {
 		if member.Stage != replicated.StageAlive {
 			isFencePending = true
 		} else if len(member.Fence.Devices) > 0 {
-			members = append(members, fence.Member{Target: member.GetFenceTarget(), Config: *member.Fence})
+			members = append(members, fence.Member{Target: member.GetFenceTarget(), Config: *member.Fence, Allowlist: allowlist})
 		}
 	}
 	return members, isFencePending

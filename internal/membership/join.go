@@ -24,6 +24,8 @@ type pendingJoin struct {
 	receiptTime, firstReceiptTime time.Duration
 	// isVerified is set once a plan has been scheduled for the sender's succession.
 	isVerified bool
+	// fenceError is the result of checkFenceConfig.
+	fenceError error
 	// probeResults is the joiner's proof of its links.
 	probeResults []detector.Result
 }
@@ -58,7 +60,7 @@ func (c *coordinator) handleJoin(message *Message) {
 	if earlier := c.joins[node]; earlier != nil && earlier.Incarnation == message.Incarnation {
 		join.probeResults, join.firstReceiptTime = earlier.probeResults, earlier.firstReceiptTime
 	}
-	c.joins[node] = join
+	c.joins[node], join.fenceError = join, c.checkFenceConfig(join.Join.Fence, join.getFenceTarget())
 	if member != nil {
 		join.checkHost(member)
 		c.verifyAddress(member, join)
@@ -98,6 +100,8 @@ func (c *coordinator) findJoinWaitCondition(s *replicated.State, node uint32) st
 			MaxMemberCount, reservedServerCount)
 	case c.mayRunAgentAgainst(s, new(s.FindLastDeparture(node)), node):
 		return fmt.Sprintf("an earlier coordinator may still run a fence agent against node %d", node)
+	case join.fenceError != nil:
+		return join.fenceError.Error()
 	case c.findReuseWaitCondition(s, join) != "":
 		return c.findReuseWaitCondition(s, join)
 	case isWorker:

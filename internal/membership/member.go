@@ -240,6 +240,8 @@ func (m *member) handleMessage(message *Message) {
 			m.noteVoterDaemon(message)
 		}
 		m.handleUpdate(message.Update, message.ToIncarnation != 0)
+	case message.Response != nil && message.Response.Successor != 0:
+		m.redirectFence(message.Response)
 	case message.Response != nil:
 		if m.CancelRequest(message.Response.ID) {
 			m.output.Responses = append(m.output.Responses, *message.Response)

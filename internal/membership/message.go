@@ -293,6 +293,8 @@ type Response struct {
 	Status *Status `json:"status,omitempty"`
 	// Incarnation is that of the Request.
 	Incarnation uint64 `json:"incarnation,omitempty"`
+	// Successor, unless it is zero, has adopted the locks of Incarnation. The fence must be requested again for it.
+	Successor uint64 `json:"successor,omitempty"`
 }
 
 // Validate returns an error if a decoded value is inconsistent.

@@ -179,6 +179,7 @@ func (c *coordinator) startJobs() {
 		case !needsAgent && !needsPostFence || member.Incarnation == c.config.Incarnation:
 		case c.now < startTime:
 			c.planSoon(startTime)
+		case !c.mayStartJob(member, config):
 		case needsAgent && (c.isVerifyingProof(member) || !c.mayRunAgent(member)):
 		default:
 			s.attemptCount++

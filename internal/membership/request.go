@@ -38,7 +38,12 @@ func (c *coordinator) handleRequest(message *Message) {
 		c.policyPaused = request.Kind == RequestPausePolicy
 	case RequestRemoveVoter: // answerRequests checks it.
 	case RequestFence:
-		if err := c.startRequestedFence(request); errors.Is(err, errVoteNeeded) && c.now < c.startTime+c.timing.renewal {
+		err := c.startRequestedFence(request)
+		if successor := c.findSuccessor(request); successor != 0 {
+			c.respond(message, Response{Successor: successor, Error: fmt.Sprintf("the daemon of node %d has restarted: repeat the command", request.Node)})
+			return
+		}
+		if errors.Is(err, errVoteNeeded) && c.now < c.startTime+c.timing.renewal {
 			return // Some voters have yet to answer in this term. The sender repeats the request.
 		} else if err != nil {
 			c.respond(message, Response{Error: err.Error()})
@@ -58,20 +63,49 @@ func (c *coordinator) handleRequest(message *Message) {
 	c.answerRequests()
 }
 
+// findSuccessor returns the present daemon of a node if the one that request names has exited without a fence, or zero.
+func (c *coordinator) findSuccessor(request *Request) uint64 {
+	member := c.getState().FindNode(request.Node)
+	if member == nil || request.Incarnation == 0 || member.Incarnation == request.Incarnation {
+		return 0
+	}
+	if departed := c.getState().FindDeparture(request.Node, request.Incarnation); member.HasIncarnation(request.Incarnation) || departed != nil && departed.IsReplaced {
+		return member.Incarnation
+	}
+	return 0
+}
+
+// redirectFence repeats a pending request for the successor in response. The coordinator cannot do that itself, since
+// it cannot tell whether a request is still pending.
+func (m *member) redirectFence(response *Response) {
+	for index, request := range m.requests {
+		if request.ID == response.ID && request.Incarnation == response.Incarnation {
+			m.requests[index] = new(*request)
+			m.requests[index].Incarnation = response.Successor
+			m.send(&Message{To: m.target, Request: m.requests[index]})
+		}
+	}
+}
+
 // startRequestedFence decides the death of the incarnation that request names. A late or repeated request
 // therefore cannot affect a later one, unless that is still adopting its locks.
 func (c *coordinator) startRequestedFence(request *Request) error {
 	if err := checkLabel("reason", request.Cause); err != nil {
 		return err
 	}
-	switch member := c.getState().FindNode(request.Node); {
+	switch member, cause := c.getState().FindNode(request.Node), cmp.Or(request.Cause, "its fence was requested"); {
 	case request.Incarnation == 0:
 		return fmt.Errorf("node %d is not a member in the connected node's view", request.Node)
-	case member == nil || !member.HasIncarnation(request.Incarnation) || c.sessions[member.ID].deathCause != "":
+	case member == nil || !member.HasIncarnation(request.Incarnation):
+		departed := c.getState().FindDeparture(request.Node, request.Incarnation)
+		if departed == nil || departed.Cause == "" || member != nil && departed.Cause != cause {
+			return fmt.Errorf("node %d has left the cluster or joined it again, and this request has fenced nothing", request.Node)
+		}
+	case c.sessions[member.ID].deathCause != "":
 	case !c.hasQuorumWithout(request.Node):
 		return fmt.Errorf("cannot fence node %d: %w", request.Node, errVoteNeeded)
 	default:
-		c.decideDeath(member, cmp.Or(request.Cause, "its fence was requested"))
+		c.decideDeath(member, cause)
 	}
 	return nil
 }

@@ -71,3 +71,27 @@ func TestRequestedFencesLeaveAQuorum(t *testing.T) {
 		}
 	})
 }
+
+// The sender's view lags, so its request names an earlier daemon.
+func TestRequestedFenceSucceedsOnlyWithAFence(t *testing.T) {
+	for _, isDrained := range []bool{false, true} {
+		runSeeds(t, simOptions{nodeCount: 5, workerCount: 2, voterCount: 3, allowsSuccession: true}, func(s *simulator) {
+			sender, host := s.hosts[3].process, s.getLastHost()
+			s.holdMessage = func(message *Message) bool { return message.Update != nil && message.To.Address == sender.host.address }
+			if isDrained {
+				s.stopDaemon(host)
+				s.measureJoin(host)
+			} else {
+				s.requireAdoption(s.restartWithClients(host), 2*time.Second)
+			}
+			target := host.process
+			response := s.submitRequest(sender, Request{Kind: RequestFence, Node: host.node})
+			s.holdMessage = nil
+			s.runFor(10 * time.Second)
+			if isFenced := response.Error == "" && response.Incarnation == target.incarnation; isFenced == isDrained ||
+				(response.Error != "") != isDrained || target.isReleased != isFenced {
+				s.failf("the response is %+v, and the release of incarnation %d is %t", response, target.incarnation, target.isReleased)
+			}
+		})
+	}
+}

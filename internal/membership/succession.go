@@ -155,6 +155,7 @@ func (c *coordinator) endPredecessorSessions(members []replicated.Record) {
 		member := &members[index]
 		if s := c.sessions[member.Predecessor.ID]; s != nil {
 			c.logger.Info("admitted a restarted daemon as a successor", "restarted_node", member.Node, "epoch", member.JoinEpoch)
+			c.reportForbiddenFence(*member)
 			delete(c.sessions, member.Predecessor.ID)
 			delete(c.jobReporters, member.Predecessor.ID)
 			c.detector.RemoveMember(member.Predecessor.ID)

@@ -91,8 +91,12 @@ func (c *Client) FenceNode(ctx context.Context, node uint32, reason string) erro
 		return err
 	}
 	for event := range events {
-		if event.Node == node && event.Incarnation == target.Incarnation && event.Type != "joined" {
+		switch {
+		case event.Node != node || event.Incarnation != target.Incarnation || event.Type == "joined":
+		case event.Type == "fenced":
 			return nil
+		default:
+			return fmt.Errorf("the daemon of node %d has ended without a fence (%s)", node, event.Type)
 		}
 	}
 	c.mutex.Lock()

@@ -33,8 +33,8 @@ const (
 
 // Options describes a new cluster.
 type Options struct {
-	// Template holds the settings of every node. In the values of fence
-	// parameters and arguments, {node}, {name} and {host} stand for the node's own.
+	// Template holds the settings of every node. Its placeholders stay, since the
+	// cluster must know by which identifier a fence device finds a machine.
 	Template *config.Config
 	// VoterCount is 1, 3 or 5. Zero selects it by the number of nodes.
 	VoterCount  int
@@ -204,10 +204,6 @@ func newNodeConfig(template *config.Config, number uint32, specifier string) (*c
 	if strings.Contains(settings.Name, "/") || strings.HasPrefix(settings.Name, ".") ||
 		settings.Name == config.KeyFileName || settings.Name == TemplateFileName {
 		return nil, fmt.Errorf("name %q cannot name the node's directory", settings.Name)
-	}
-	for index, device := range settings.Fence.GetConfig().Devices {
-		expanded, stored := settings.GetFenceTarget().ExpandDevice(device), &settings.Fence.Devices[index]
-		stored.Arguments, stored.Parameters = expanded.Arguments, expanded.Parameters
 	}
 	return &settings, nil
 }

@@ -57,7 +57,11 @@ func TestCreateAndAddFillInEachNode(t *testing.T) {
 			expectedAddress = "edit1-bmc/10.0.0.1"
 		}
 		settings := loadConfig(t, node)
-		device := settings.Fence.Devices[0]
+		prepared, err := fence.Prepare(t.Context(), settings.Fence.GetConfig(), settings.GetFenceTarget())
+		if checkError(t, err); !prepared.UsesName || !prepared.UsesHost {
+			t.Errorf("node %d does not tell the cluster that its fence uses the name and the host", index+1)
+		}
+		device := prepared.Devices[0]
 		_, stateError := os.Stat(settings.DataDirectory)
 		if int(settings.Node) != index+1 || device.Parameters["ip"] != expectedAddress || device.Arguments[0] != fmt.Sprint(index+1) ||
 			len(settings.Seeds) != maxSeedCount || (stateError == nil) != (index < 5) {

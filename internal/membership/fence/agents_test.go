@@ -228,6 +228,7 @@ func TestMonitorFollowsDevicesAndMembers(t *testing.T) {
 	device, directory := newIPMIDevice(t, "")
 	var mutex sync.Mutex
 	members := []Member{{Target: testTarget, Config: requirePrepared(t, Device{Agent: "false"}, device)}}
+	members[0].Allowlist.Commands = members[0].Config.Devices
 	listMembers := func() ([]Member, bool) {
 		mutex.Lock()
 		defer mutex.Unlock()

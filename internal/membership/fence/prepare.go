@@ -25,7 +25,7 @@ const crashAgent = "fence_kdump"
 // It returns the configuration with which target is to be fenced: each ClusterLabs
 // agent has its Traits and Timeout. The error is a *HostError only if no other fault was found.
 func Prepare(ctx context.Context, config Config, target Target) (Config, error) {
-	if err := cmp.Or(config.Validate(), config.CheckLength(), config.checkAgentRoles()); err != nil {
+	if err := cmp.Or(config.Validate(), config.CheckLength(), config.checkAgentRoles(), config.checkIdentifiers(target)); err != nil {
 		return Config{}, fmt.Errorf("[fence]: %w", err)
 	}
 	var hostError error

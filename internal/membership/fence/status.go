@@ -82,6 +82,8 @@ func checkPowerGroups(ctx context.Context, config Config, target Target, logger 
 type Member struct {
 	Target Target
 	Config Config
+	// Allowlist is that of the node that would fence it.
+	Allowlist Allowlist
 }
 
 // DeviceStatus is the result of the latest check of one member's device.
@@ -147,7 +149,10 @@ func (m *Monitor) checkMember(ctx context.Context, member Member, interval time.
 		if device.Traits.StatusAction == "" {
 			continue
 		}
-		err := device.CheckStatus(ctx, member.Target)
+		err := member.Allowlist.Check(member.Config, member.Target)
+		if err == nil {
+			err = device.CheckStatus(ctx, member.Target)
+		}
 		if ctx.Err() != nil {
 			return
 		}
