@@ -369,7 +369,7 @@ func (l *lifecycle) createServer() (err error) {
 	}
 	device := mountlink.Message{
 		Device: &mountlink.Device{
-			Mountpoint: fs.mountpoint, Number: fs.mountDevice, Lockspace: []byte(fs.lockspace), RootNames: fs.listRootNames(),
+			Mountpoint: fs.mountpoint, Number: fs.mountDevice, Lockspace: []byte(fs.lockspace),
 		},
 		ChangeRecord: fs.advisory.record.changes,
 	}

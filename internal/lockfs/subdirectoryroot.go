@@ -3,7 +3,6 @@ package lockfs
 import (
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -123,12 +122,4 @@ func (fs *fileSystem) changeRootID(nodeID uint64) {
 	defer fs.mutex.Unlock()
 	delete(fs.nodes.byID, fs.root.id)
 	fs.root.id, fs.nodes.byID[nodeID] = nodeID, fs.root
-}
-
-// listRootNames returns mountlink.Device.RootNames.
-func (fs *fileSystem) listRootNames() [][]byte {
-	if fs.root.id == fuse.FUSE_ROOT_ID {
-		return nil
-	}
-	return [][]byte{[]byte(pathFamily), []byte(sourceFamily + strings.TrimSuffix(fs.source.pathInFileSystem, "/"))}
 }

@@ -120,8 +120,6 @@ type Device struct {
 	// Number is st_dev of its files.
 	Number    uint64 `json:"number"`
 	Lockspace []byte `json:"lockspace,omitempty"`
-	// RootNames are the names of a path lock on the source, if the mount table shows resource.MountRoot for it.
-	RootNames [][]byte `json:"root_names,omitempty"`
 }
 
 // LockID names a granted lock.
