@@ -20,8 +20,8 @@ run_scenario() {
 	{ "$loftlock" bench --json "$@" "${extra_flags[@]}" 2>/dev/null || true; } | jq -rs --arg name "$name" '
 		def shorten: if type != "number" then . elif . >= 100 then round else . * 10000 | round / 10000 end;
 		first // error("\($name) has no result")
-		| {'"$fields"'} + ({violations: .violation_count, refused: .refused_count, suspended: .unplanned_suspension_count,
-			failed: .unplanned_failure_count} | with_entries(select(.value > 0)))
+		| {'"$fields"'} + ((.check.violation_counts | with_entries(.key += "_violations")) + {refused: .refused_count,
+			suspended: .unplanned_suspension_count, failed: .unplanned_failure_count} | with_entries(select(.value > 0)))
 		| [$name, (to_entries[] | select(.value != null) | "\(.key)=\(.value | shorten)")] | join(" ")' || true
 }
 

@@ -36,7 +36,7 @@ func newCheckCommand() *cobra.Command {
 				err = report.WriteText(command.OutOrStdout())
 			}
 			if err == nil && report.ViolationCount > 0 {
-				err = fmt.Errorf("the history has %d violations", report.ViolationCount)
+				err = fmt.Errorf("the history has %s", report.DescribeViolations())
 			}
 			return err
 		},

@@ -10,8 +10,8 @@ import (
 )
 
 // RunOnHost runs this machine's part of a cluster that options.Cluster.Hosts spreads over several: its daemons, their
-// load and their planned losses. The machines agree on the phases through options.Schedule. Analyze reports on the
-// directories of all machines.
+// load and their planned losses. The machines agree on the phases through options.Schedule, and on the end through
+// a finishBarrier. Analyze reports on the directories of all machines.
 func RunOnHost(ctx context.Context, options Options) (err error) {
 	if options.Schedule == nil || options.Directory == "" {
 		return errors.New("a run on several machines needs a start time and an output directory")
@@ -36,6 +36,11 @@ func RunOnHost(ctx context.Context, options Options) (err error) {
 func (r *runner) followSchedule(ctx context.Context) error {
 	r.Report("The %d nodes of this machine serve; the measurement runs from Unix time %.0f to %.0f",
 		len(r.cluster.ListLocalNodes()), r.timeline.GetTime(0).Seconds(), r.timeline.GetTime(1).Seconds())
+	barrier, err := r.enterFinishBarrier(ctx)
+	if err != nil {
+		return err
+	}
+	defer barrier.close()
 	if err := r.runScenario(ctx); err != nil {
 		return err
 	}
@@ -49,6 +54,9 @@ func (r *runner) followSchedule(ctx context.Context) error {
 			}
 		}
 	}
-	// The load processes of other machines may wait for their last answers, first of the traffic and then of the audit.
-	return r.sleepUntil(ctx, r.timeline.GetTime(1)+2*r.Schedule.SettleTime)
+	if err := barrier.waitForMachines(ctx); err != nil && ctx.Err() == nil { // Analyze decides whether a fault accounts for it.
+		r.Report("Cannot wait for the load processes of the other machines: %v", err)
+	}
+	// The other machines need this one's daemons until they too have passed the barrier.
+	return r.sleepUntil(ctx, max(r.clock.Now(), r.timeline.GetTime(1)+r.Schedule.SettleTime)+r.Schedule.SettleTime)
 }

@@ -197,11 +197,16 @@ type removalWatcher struct {
 	removals map[int]chan struct{}
 }
 
-// watchRemovals follows the membership on a local node that no loss includes, until ctx ends. Without one it returns nil.
-func (r *runner) watchRemovals(ctx context.Context) (*removalWatcher, error) {
-	survivors := slices.DeleteFunc(r.cluster.ListLocalNodes(), func(node int) bool {
+// listUnaffectedNodes returns the local nodes that no loss includes.
+func (r *runner) listUnaffectedNodes() []int {
+	return slices.DeleteFunc(r.cluster.ListLocalNodes(), func(node int) bool {
 		return slices.ContainsFunc(r.losses, func(planned loss) bool { return slices.Contains(planned.nodes, node) })
 	})
+}
+
+// watchRemovals follows the membership on a local node that no loss includes, until ctx ends. Without one it returns nil.
+func (r *runner) watchRemovals(ctx context.Context) (*removalWatcher, error) {
+	survivors := r.listUnaffectedNodes()
 	if len(survivors) == 0 || len(r.losses) == 0 {
 		return nil, nil //nolint:nilnil // A nil watcher is valid.
 	}

@@ -153,12 +153,12 @@ type NodeResult struct {
 // a join did not finish.
 func (r *Result) Err() error {
 	if fences, rejoins := r.Phases[phaseFence], r.Phases[phaseRejoin]; fences.UnfinishedCount+rejoins.UnfinishedCount > 0 {
-		return fmt.Errorf("the run had %d violations, %d lost nodes that were not removed and %d that did not rejoin",
-			r.ViolationCount, fences.UnfinishedCount, rejoins.UnfinishedCount)
+		return fmt.Errorf("the run had %s, %d lost nodes that were not removed and %d that did not rejoin",
+			r.Check.DescribeViolations(), fences.UnfinishedCount, rejoins.UnfinishedCount)
 	}
 	if r.ViolationCount > 0 || r.UnplannedFailureCount > 0 || r.UnplannedSuspensionCount > 0 {
-		return fmt.Errorf("the run had %d violations, %d unplanned failures and %d unplanned suspensions",
-			r.ViolationCount, r.UnplannedFailureCount, r.UnplannedSuspensionCount)
+		return fmt.Errorf("the run had %s, %d unplanned failures and %d unplanned suspensions",
+			r.Check.DescribeViolations(), r.UnplannedFailureCount, r.UnplannedSuspensionCount)
 	}
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 )
 
@@ -58,9 +57,8 @@ func (s *source) getNextTime() time.Duration {
 	return next
 }
 
-// readBatch fills s.batches with the records before end, for the pass's activeCount shards.
-func (s *source) readBatch(c *checker, activeCount int, end time.Duration) {
-	s.batches = slices.Delete(s.batches, activeCount, len(s.batches))
+// readBatch fills s.batches with the records before end.
+func (s *source) readBatch(end time.Duration) {
 	for shardIndex := range s.batches {
 		s.batches[shardIndex] = s.batches[shardIndex][:0]
 	}
@@ -68,9 +66,8 @@ func (s *source) readBatch(c *checker, activeCount int, end time.Duration) {
 		if s.hasRecord && (len(s.markers) == 0 || s.reader.Record.Time <= s.markers[0].Time) {
 			record := &s.reader.Record
 			hash := (record.Resource / pageLength * 0x9E3779B97F4A7C15) >> 32
-			if shardIndex := int(hash*uint64(c.shardCount)>>32) - c.firstShard; shardIndex >= 0 && shardIndex < activeCount {
-				s.batches[shardIndex] = append(s.batches[shardIndex], step{*record, s.session, index})
-			}
+			shardIndex := hash * uint64(len(s.batches)) >> 32
+			s.batches[shardIndex] = append(s.batches[shardIndex], step{*record, s.session, index})
 			lastTime := record.Time
 			s.hasRecord = s.reader.Next()
 			if !s.hasRecord {
@@ -96,11 +93,15 @@ const (
 	// A history has one shard for each fileBytesPerShard of its session files. A shard's state is about six times
 	// that size, and at most 50 times.
 	fileBytesPerShard = 8 << 20
+	// maxPassShardCount shards of the usual size fit in maxStateBytes.
+	maxPassShardCount = maxStateBytes / (6 * fileBytesPerShard)
+	// roundChunkCount chunks of each shard are checked between two estimates of the state's size.
+	roundChunkCount = 4
 )
 
 // Check checks the history at path, a directory or a single session file, against the seven promises. Its memory is
-// bounded, because it reads a large history once for each part of the resources that fits. The error reports an
-// unreadable history, never a violation.
+// bounded, because it divides the history by resource in a temporary file, and checks the parts in passes. The error
+// reports an unreadable history, never a violation.
 func Check(ctx context.Context, path string) (*Report, error) {
 	c, err := newChecker(path)
 	if err != nil {
@@ -113,6 +114,7 @@ func Check(ctx context.Context, path string) (*Report, error) {
 type checker struct {
 	path          string
 	events        []Event
+	sessions      []Session
 	report        *Report
 	maxStateBytes int
 	// The resources are hashed to shardCount shards, of which those below firstShard are checked.
@@ -142,32 +144,57 @@ func newChecker(path string) (*checker, error) {
 }
 
 func (c *checker) checkInPasses(ctx context.Context) (_ *Report, err error) {
-	for count := c.shardCount; c.firstShard < c.shardCount; c.firstShard += count {
+	divided, err := c.divideHistory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, divided.close()) }()
+	c.report.SessionCount = len(c.sessions)
+	checkEvents(c.report, c.sessions, c.events)
+	for ; c.firstShard < c.shardCount; c.passCount++ {
 		runtime.GC()
-		if count, err = c.checkPass(ctx, min(count, c.shardCount-c.firstShard)); err != nil {
+		count, err := c.checkPass(ctx, divided, min(maxPassShardCount, c.shardCount-c.firstShard))
+		if err != nil {
 			return nil, err
 		}
-		c.passCount++
+		c.firstShard += count
 	}
 	return c.report, nil
 }
 
+// divideHistory reads the session files, and sets c.sessions and the report's clock uncertainty.
+func (c *checker) divideHistory(ctx context.Context) (divided *partition, err error) {
+	sources, err := openSources(c.path, c.shardCount)
+	if err == nil {
+		divided, err = newPartition(ctx, sources, c.shardCount)
+	}
+	for _, source := range sources {
+		c.sessions, err = append(c.sessions, source.reader.Session), errors.Join(err, source.reader.Close())
+		c.report.ClockUncertainty = max(c.report.ClockUncertainty, source.reader.Session.ClockUncertainty)
+	}
+	if err != nil && divided != nil {
+		return nil, errors.Join(err, divided.close())
+	}
+	return divided, err
+}
+
 // checkPass starts with the next maxCount shards, and leaves the last of them to a later pass whenever their state
 // exceeds maxStateBytes. It returns the number that it has added to the report.
-func (c *checker) checkPass(ctx context.Context, maxCount int) (checkedCount int, err error) {
-	sources, err := openSources(c.path, maxCount)
-	defer func() {
-		for _, source := range sources {
-			err = errors.Join(err, source.reader.Close())
-		}
-	}()
-	if err != nil {
-		return 0, err
+func (c *checker) checkPass(ctx context.Context, divided *partition, maxCount int) (checkedCount int, err error) {
+	outages := slices.DeleteFunc(slices.Clone(c.events), func(event Event) bool { return event.Type != EventOutage })
+	shards, readers := make([]*shard, maxCount), make([]*stepReader, maxCount)
+	for index := range shards {
+		shards[index], readers[index] = newShard(c.sessions, outages, c.report.ClockUncertainty), divided.newReader(c.firstShard+index)
 	}
-	shards := c.createShards(sources, maxCount)
-	for c.checkBatch(sources, shards) {
-		if ctx.Err() != nil {
-			return 0, context.Cause(ctx)
+	for slices.ContainsFunc(readers[:len(shards)], func(reader *stepReader) bool { return len(reader.chunks) > 0 }) {
+		err := runInParallel(len(shards), func(index int) (err error) {
+			for count := min(roundChunkCount, len(readers[index].chunks)); count > 0 && err == nil; count-- {
+				err = readers[index].readChunk(shards[index].applyStep)
+			}
+			return err
+		})
+		if err := cmp.Or(context.Cause(ctx), err); err != nil {
+			return 0, err
 		}
 		shards = c.dropExcessShards(shards)
 	}
@@ -179,24 +206,6 @@ func (c *checker) checkPass(ctx context.Context, maxCount int) (checkedCount int
 		c.report.merge(shard.report)
 	}
 	return len(shards), nil
-}
-
-func (c *checker) createShards(sources []*source, count int) []*shard {
-	report, sessions := c.report, make([]Session, len(sources))
-	for index, source := range sources {
-		sessions[index] = source.reader.Session
-		report.ClockUncertainty = max(report.ClockUncertainty, sessions[index].ClockUncertainty)
-	}
-	if c.passCount == 0 {
-		report.SessionCount = len(sessions)
-		checkEvents(report, sessions, c.events)
-	}
-	outages := slices.DeleteFunc(slices.Clone(c.events), func(event Event) bool { return event.Type != EventOutage })
-	shards := make([]*shard, count)
-	for index := range shards {
-		shards[index] = newShard(sessions, outages, report.ClockUncertainty)
-	}
-	return shards
 }
 
 // dropExcessShards returns the first shard, and as many more as fit in maxStateBytes.
@@ -231,36 +240,6 @@ func openSources(path string, shardCount int) (sources []*source, err error) {
 		sources = append(sources, next)
 	}
 	return sources, nil
-}
-
-// checkBatch checks the next batchDuration of history. It returns false if none is left.
-func (c *checker) checkBatch(sources []*source, shards []*shard) bool {
-	start := time.Duration(maxTime + 1)
-	for _, source := range sources {
-		start = min(start, source.getNextTime())
-	}
-	if start > maxTime {
-		return false
-	}
-	var group sync.WaitGroup
-	for _, source := range sources {
-		group.Go(func() { source.readBatch(c, len(shards), min(start+batchDuration, maxTime+1)) })
-	}
-	group.Wait()
-	for shardIndex, shard := range shards {
-		group.Go(func() {
-			shard.steps = shard.steps[:0]
-			for _, source := range sources {
-				shard.steps = append(shard.steps, source.batches[shardIndex]...)
-			}
-			slices.SortFunc(shard.steps, compareSteps)
-			for index := range shard.steps {
-				shard.applyStep(&shard.steps[index])
-			}
-		})
-	}
-	group.Wait()
-	return true
 }
 
 // checkEvents checks the memory reports, and that each lost session has a cause.

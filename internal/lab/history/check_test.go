@@ -324,7 +324,7 @@ func writeHandoffs(tb testing.TB, sessionCount, resourceCount, brokenResource ui
 
 func TestCheckFindsOneViolationAmongManyBatches(t *testing.T) {
 	directory := writeHandoffs(t, 3, 60_000, 41_234)
-	for stateBytes, expectedPassCounts := range map[int][2]int{maxStateBytes: {1, 1}, 8 << 20: {2, 15}, 1: {16, 16}} {
+	for stateBytes, expectedPassCounts := range map[int][2]int{maxStateBytes: {1, 1}, 2 << 20: {2, 15}, 1: {16, 16}} {
 		c, err := newChecker(directory)
 		requireNoError(t, err)
 		c.maxStateBytes, c.shardCount = stateBytes, 16
@@ -350,4 +350,39 @@ func BenchmarkCheck(b *testing.B) {
 		recordCount += report.RecordCount
 	}
 	b.ReportMetric(float64(recordCount)/b.Elapsed().Seconds(), "records/s")
+}
+
+func TestReportNamesAndListsEachBrokenPromise(t *testing.T) {
+	var script strings.Builder
+	for index := range 2 * maxListedViolations {
+		fmt.Fprintf(&script, "%d 1 request EX; %d 1 refused 0\n", 2*index+1, 2*index+2)
+	}
+	report, err := Check(t.Context(), writeScript(t, Session{}, script.String()+"1000 1 request EX"))
+	requireNoError(t, err)
+	if description, expected := report.DescribeViolations(), "41 violations (1 no_loss, 40 cap)"; description != expected {
+		t.Errorf("the description is %q, expected %q", description, expected)
+	}
+	if listed := report.Violations; len(listed) != maxListedViolations+1 || listed[maxListedViolations].Promise != NoLoss {
+		t.Errorf("the examples are %v, expected %d of cap and one of no_loss", listed, maxListedViolations)
+	}
+}
+
+// The first shard has a queue that fills the memory of a pass by itself.
+func TestLongQueueDoesNotShrinkLaterPasses(t *testing.T) {
+	const queueLength = 100_000
+	directory := writeHandoffs(t, 1, 1000, MaxResource)
+	writer, err := Create(filepath.Join(directory, "queue"+SessionSuffix), Session{Node: 2})
+	requireNoError(t, err)
+	for lock := range uint64(queueLength) {
+		writer.Append(time.Second, Record{Type: Request, Lock: lock, Mode: resource.EX})
+	}
+	requireNoError(t, writer.Close(Killed))
+	c, err := newChecker(directory)
+	requireNoError(t, err)
+	c.maxStateBytes, c.shardCount = 4<<20, 16
+	report, err := c.checkInPasses(t.Context())
+	requireNoError(t, err)
+	if c.passCount != 2 || report.RecordCount != 3000+queueLength {
+		t.Errorf("%d passes over %d records, expected 2 over %d", c.passCount, report.RecordCount, 3000+queueLength)
+	}
 }

@@ -25,6 +25,6 @@
 // A lock counts as held from its receipt to just before its release, and at most until the client last saw it valid.
 // The last 50 ms of a killed client are therefore unchecked. After the traffic, an audit tries to take a held lock in
 // every group of frames, so that a dropped idle lock becomes a violation. On separate machines, an overlap shorter
-// than the clock uncertainty can go unnoticed. The checker needs about 2 GB of memory at most, and reads a
-// larger history several times.
+// than the clock uncertainty can go unnoticed. The checker needs about 2 GB of memory at most, and a
+// temporary file of up to twice the history's size.
 package history

@@ -31,7 +31,7 @@ var Promises = []Promise{Exclusion, Sequence, Retention, Order, NoLoss, Cap, Res
 const (
 	// ResumptionLimit is the longest time for which a node's failure may delay a request.
 	ResumptionLimit = 30 * time.Second
-	// maxListedViolations bounds Report.Violations.
+	// maxListedViolations bounds the examples of each promise in Report.Violations.
 	maxListedViolations = 20
 )
 
@@ -54,7 +54,7 @@ type Report struct {
 	ClockUncertainty time.Duration     `json:"clock_uncertainty_ns"`
 	ViolationCount   int64             `json:"violation_count"`
 	ViolationCounts  map[Promise]int64 `json:"violation_counts"`
-	// Violations holds examples, in order of time.
+	// Violations holds the first examples of each broken promise, in order of time.
 	Violations []Violation `json:"violations,omitempty"`
 	// Handoffs holds the nanoseconds from a release to the grant that waited
 	// for it. It is empty unless ClockUncertainty is zero.
@@ -80,7 +80,7 @@ func newReport() *Report {
 func (r *Report) addViolation(promise Promise, now time.Duration, node uint32, format string, arguments ...any) {
 	r.ViolationCount++
 	r.ViolationCounts[promise]++
-	if len(r.Violations) < maxListedViolations {
+	if r.ViolationCounts[promise] <= maxListedViolations {
 		r.Violations = append(r.Violations, Violation{promise, now, node, fmt.Sprintf(format, arguments...)})
 	}
 }
@@ -96,14 +96,32 @@ func (r *Report) merge(other *Report) {
 	r.Handoffs.Merge(other.Handoffs)
 	r.Violations = append(r.Violations, other.Violations...)
 	slices.SortStableFunc(r.Violations, func(a, b Violation) int { return cmp.Compare(a.Time, b.Time) })
-	r.Violations = r.Violations[:min(len(r.Violations), maxListedViolations)]
+	listedCounts := make(map[Promise]int)
+	r.Violations = slices.DeleteFunc(r.Violations, func(violation Violation) bool {
+		listedCounts[violation.Promise]++
+		return listedCounts[violation.Promise] > maxListedViolations
+	})
+}
+
+// DescribeViolations returns their count with that of each broken promise, such as "3 violations (1 order, 2 no_loss)".
+func (r *Report) DescribeViolations() string {
+	var parts []string
+	for _, promise := range Promises {
+		if count := r.ViolationCounts[promise]; count > 0 {
+			parts = append(parts, fmt.Sprintf("%d %s", count, promise))
+		}
+	}
+	if len(parts) == 0 {
+		return "0 violations"
+	}
+	return fmt.Sprintf("%d violations (%s)", r.ViolationCount, strings.Join(parts, ", "))
 }
 
 // WriteText writes the report for a terminal.
 func (r *Report) WriteText(output io.Writer) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "Checked %d grants (%d after a wait) in %d sessions: %d violations\n",
-		r.GrantCount, r.TicketCount, r.SessionCount, r.ViolationCount)
+	fmt.Fprintf(&text, "Checked %d grants (%d after a wait) in %d sessions: %s\n",
+		r.GrantCount, r.TicketCount, r.SessionCount, r.DescribeViolations())
 	if r.ClockUncertainty > 0 {
 		fmt.Fprintf(&text, "  Events within %v of each other count as concurrent\n",
 			r.ClockUncertainty.Round(time.Microsecond))

@@ -98,7 +98,6 @@ type shard struct {
 	// grant is published once it precedes the current step on every clock.
 	unpublished   []step
 	deferredWaits []deferredWait
-	steps         []step
 	report        *Report
 	err           error
 }
@@ -126,7 +125,7 @@ func estimateMapBytes[V any](values map[uint64]V) int {
 func (s *shard) estimateBytes() int {
 	byteCount := estimateMapBytes(s.pages) + len(s.pages)*int(unsafe.Sizeof(resourcePage{})) +
 		estimateMapBytes(s.queues) + len(s.queues)*int(unsafe.Sizeof(queueState{})) +
-		(2*cap(s.steps)+cap(s.unpublished))*int(unsafe.Sizeof(step{})) // the sources have a copy of the steps
+		cap(s.unpublished)*int(unsafe.Sizeof(step{}))
 	for index := range s.sessions {
 		byteCount += estimateMapBytes(s.sessions[index].held) + estimateMapBytes(s.sessions[index].pending)
 	}
