@@ -9,21 +9,22 @@ and after a conversion down and up. After the rename of a directory, so did a fi
 
 **Fix.**
 
-- Only the writer's node takes a proxy, and other nodes refuse the change. The proxy has the writer's PID, and the daemon keeps it after the mount's end until the writer's lock has gone.
+- Only the writer's job gets a proxy, and other jobs' changes are refused. The proxy has the writer's PID, and the daemon keeps it after the mount's end until the writer's lock has gone.
 - The rename of a directory gives a writer that lacks it the entry name, which also covers later files. A second link then adds the inode.
 - For a request of the writer's job, the proxy converts to NL and back in one write, so it queues behind that request.
-- A conversion no longer resets a lock's age, by which the mount tells it from the process's next lock.
+- A dump marks the asking node's converted locks, and a conversion keeps a lock's age. So the mount tells it from the process's next lock.
 - Each lock below a directory's destination is compared with the holders of the file that arrives, including those of its other links.
 
 | Option | Why not |
 |---|---|
 | Refuse every such rename | A job that renders into `partial` and renames that is plain use |
 | Keep the proxy while the process holds the name | A service that reuses one temporary name would keep all its results locked |
-| A flag for a converted lock | The record has no free bit |
+| The age alone | Built first. It has a resolution of 1 s, so a process that locked its path again at once kept the old proxy |
+| A proxy for any change on the writer's node | Built first. In a random test of locks, `flock`s, links and renames on three nodes, a writer between two of its names got one, and then waited for it behind other jobs |
 | A guard on the whole destination | It blocks other jobs' files there, and misses links |
 
-**Cost.** Another node's rename of a file that is being created under a lock fails with `EBUSY`. A mount cannot be replaced while a proxy waits behind its job.
-A lock that is taken again within 2 s of its predecessor's grant counts as that one, and prolongs its proxies.
+**Cost.** Another job's rename of a file that is being created under a lock fails with `EBUSY`. A mount cannot be replaced while a proxy waits behind its job.
+The mark takes a bit of the age, which now wraps after 97 days. A converted lock that was taken within 2 s of its predecessor's grant counts as that one, and prolongs its proxies.
 
 **Tests.** `TestChangesUnderPathLocks`, `TestRenamedFileStaysLockedAfterEndOfMount`, `TestRenamedFileStaysLockedAfterConversionDownAndUp`, `TestRenamedFileIsFreeBesideNextLockOfItsFirstPath`.
 

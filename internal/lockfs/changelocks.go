@@ -114,6 +114,12 @@ func (l *changeLocks) addUnknownHolder(target loftlock.Resource) {
 	l.dumps[target], l.hasDoubt = dump, l.hasDoubt || !isTruncated
 }
 
+func newDumpRequest(target loftlock.Resource) wire.AdminRequest {
+	return wire.AdminRequest{
+		Command: wire.AdminLocks, Lockspace: []byte(target.Lockspace), Name: []byte(target.Name), Kind: clientsession.Kind(target.Kind).ToProtocol(),
+	}
+}
+
 // queryDumps stores the dump of each of targets, without the locks of changes.
 func (l *changeLocks) queryDumps(targets []loftlock.Resource) error {
 	client := l.fs.client
@@ -123,9 +129,7 @@ func (l *changeLocks) queryDumps(targets []loftlock.Resource) error {
 			dumps = make([]loftlock.LockDump, len(batch))
 			var calls []clientsession.AdminCall
 			for index, target := range batch {
-				calls = append(calls, clientsession.AdminCall{Answer: &dumps[index], Command: wire.AdminRequest{
-					Command: wire.AdminLocks, Lockspace: []byte(target.Lockspace), Name: []byte(target.Name), Kind: clientsession.Kind(target.Kind).ToProtocol(),
-				}})
+				calls = append(calls, clientsession.AdminCall{Answer: &dumps[index], Command: newDumpRequest(target)})
 			}
 			return (*clientsession.Client)(client).CallAdminBatch(l.ctx, calls...)
 		}); err != nil {

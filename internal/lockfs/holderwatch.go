@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	clientsession "github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 // The intervals between the queries for the end of a watched holder, while a request waits for its proxy and otherwise.
@@ -103,11 +105,14 @@ func (w *holderWatch) mayBeHeld(ctx context.Context, origin accesslock.JobLock, 
 		return true
 	}
 	if !slices.ContainsFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
+		if holder.Node != expected.Node || holder.Mode == loftlock.NL && expected.Mode != loftlock.NL {
+			return false
+		} else if holder.Sequence == 0 || holder.PID != expected.PID || holder.Sequence <= expected.Sequence {
+			return holder.Sequence == 0 || holder.PID == expected.PID && holder.Sequence == expected.Sequence
+		}
 		// An up-conversion raises the sequence number and keeps the age. The process's next lock has a new age.
-		isConverted := w.maxGrantTime != 0 && holder.Sequence > expected.Sequence &&
-			(holder.WasReplayed || queryTime-time.Duration(holder.AgeSeconds)*time.Second <= w.maxGrantTime)
-		return holder.Node == expected.Node && (holder.Mode != loftlock.NL || expected.Mode == loftlock.NL) &&
-			(holder.Sequence == 0 || holder.PID == expected.PID && (holder.Sequence == expected.Sequence || isConverted))
+		return w.maxGrantTime != 0 && (holder.WasReplayed ||
+			queryTime-time.Duration(holder.AgeSeconds)*time.Second <= w.maxGrantTime && w.mayBeConverted(ctx, origin.Resource, holder))
 	}) {
 		return false
 	}
@@ -128,4 +133,15 @@ func (w *holderWatch) mayBeHeld(ctx context.Context, origin accesslock.JobLock, 
 		w.requeue(ctx)
 	}
 	return true
+}
+
+// mayBeConverted returns false if holder, an entry of target, has never been converted up.
+func (w *holderWatch) mayBeConverted(ctx context.Context, target loftlock.Resource, holder loftlock.LockEntry) bool {
+	var dump wire.LockDump
+	err := w.fs.runQuery(ctx, func() error {
+		return (*clientsession.Client)(w.fs.client).CallAdmin(ctx, newDumpRequest(target), &dump)
+	})
+	return err != nil || holder.Node != w.fs.client.Node() || dump.OmittedCount > 0 || slices.ContainsFunc(dump.Granted, func(entry wire.LockEntry) bool {
+		return entry.Node == holder.Node && (entry.Sequence == 0 || entry.PID == holder.PID && (entry.WasConverted || entry.WasReplayed))
+	})
 }

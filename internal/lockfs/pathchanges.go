@@ -19,8 +19,8 @@ import (
 )
 
 // A change of names can bring one file under two path locks, or take a file from under the only name that its holder
-// has for it. The mount refuses the first with EBUSY. For the second it takes another name on behalf of a holder on its
-// own node, and refuses otherwise (journal/path-changes.md).
+// has for it. The mount refuses the first with EBUSY. For the second it takes another name on behalf of a holder
+// whose job makes the change, and refuses otherwise (journal/path-changes.md).
 
 // pathChange is one check. Its methods need the locks of the change, which keep path lookups of other nodes waiting.
 type pathChange struct {
@@ -51,8 +51,12 @@ type move struct {
 // errUncovered refuses a change that would take a file from its writer. That may only be between two of its names.
 var errUncovered = fmt.Errorf("the writer of a path lacks a name of the file: %w", unix.EBUSY)
 
-// maxAttemptDelay bounds the time between two attempts of a change.
-const maxAttemptDelay = 100 * time.Millisecond
+const (
+	// uncoveredTimeout ends the attempts after errUncovered. It is short, since the writer's next lookup waits for the change.
+	uncoveredTimeout = 50 * time.Millisecond
+	// maxAttemptDelay bounds the time between two attempts of a change.
+	maxAttemptDelay = 100 * time.Millisecond
+)
 
 // run calls change unless one of moves, or the removal of one of removed, would give a file two holders.
 // Elements of removed may be nil.
@@ -71,7 +75,7 @@ func (c *pathChange) run(moves []move, removed []*node, change func() error) (er
 		}
 		if c.endAttempt(false); ctx.Err() != nil {
 			return context.Cause(ctx)
-		} else if !errors.Is(err, unix.EBUSY) || !c.hasDoubt && (!errors.Is(err, errUncovered) || time.Since(startTime) > pathAcquisitionTimeout) {
+		} else if !errors.Is(err, unix.EBUSY) || !c.hasDoubt && (!errors.Is(err, errUncovered) || time.Since(startTime) > uncoveredTimeout) {
 			return err
 		}
 		if sleepContext(ctx, delay/2+rand.N(delay/2)) != nil {
@@ -426,9 +430,10 @@ func (c *pathChange) checkSymlinkArrival(m move, destination lockedPath) error {
 }
 
 // addProxy takes target for the writer of heldName. inode is that of the file, or zero if it does not exist.
-// On another node than the writer's, a proxy would end with a drain or a failure that leaves the writer its lock.
+// Only the writer's job may need that. Another node's proxy would end with a drain or failure that leaves the writer its lock.
+// And a writer that has yet to request target would wait for its proxy.
 func (c *pathChange) addProxy(target loftlock.Resource, inode uint64, heldName string, writer loftlock.LockEntry) error {
-	if writer.Node != c.fs.client.Node() || writer.PID == 0 {
+	if !c.isOwn(writer) {
 		if writer.AgeSeconds > 1 {
 			return unix.EBUSY
 		}

@@ -113,6 +113,7 @@ func testChangesOfCreatedFiles(f *fixture) {
 	for _, change := range []string{"mv first moved", "ln first other", "ln link other", "mv link other", "rm second", "mv new renamed"} {
 		shell.runLine("is_busy " + change)
 	}
+	f.startJob(1).runLine(isBusy + "; is_busy mv writers/first writers/moved")
 	shell.runLine("ln first backup; mv backup older; rm older first")
 }
 

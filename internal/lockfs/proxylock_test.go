@@ -48,13 +48,22 @@ func TestRenamedFileIsFreeBesideNextLockOfItsFirstPath(t *testing.T) {
 	lock := f.lockPath("temporary")
 	f.writeFile(f.mounts[0].getPath("temporary"), "")
 	f.check(os.Rename(f.mounts[0].getPath("temporary"), f.mounts[0].getPath("final")))
-	time.Sleep(2*grantTimeTolerance + 100*time.Millisecond)
-	f.check(errors.Join(lock.Convert(t.Context(), loftlock.PW), lock.Convert(t.Context(), loftlock.EX)))
-	shell := f.startJob(2)
-	shell.runLine("$L run -n -E9 final true; [ $? = 9 ]")
 	f.check(lock.Unlock(t.Context()))
-	f.lockPath("temporary")
+	lock = f.lockPath("temporary")
+	shell := f.startJob(2)
 	shell.runLine("$L run -w30 final true")
+
+	// Only their ages tell two converted locks apart.
+	convertDownAndUp := func() { f.check(errors.Join(lock.Convert(t.Context(), loftlock.PW), lock.Convert(t.Context(), loftlock.EX))) }
+	f.writeFile(f.mounts[0].getPath("temporary"), "")
+	f.check(os.Rename(f.mounts[0].getPath("temporary"), f.mounts[0].getPath("second")))
+	time.Sleep(2*grantTimeTolerance + 100*time.Millisecond)
+	convertDownAndUp()
+	shell.runLine("$L run -n -E9 second true; [ $? = 9 ]")
+	f.check(lock.Unlock(t.Context()))
+	lock = f.lockPath("temporary")
+	convertDownAndUp()
+	shell.runLine("$L run -w30 second true")
 }
 
 func TestRenamedFileStaysLockedAfterEndOfMount(t *testing.T) {

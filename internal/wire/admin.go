@@ -142,6 +142,8 @@ type LockEntry struct {
 	AgeSeconds int64         `json:"age_seconds"`
 	// WasReplayed is true if an earlier daemon granted the lock. AgeSeconds then counts from its replay.
 	WasReplayed bool `json:"replayed,omitempty"`
+	// WasConverted tells a lock with a new sequence number from its process's next one. Only the asking node's own locks have it.
+	WasConverted bool `json:"converted,omitempty"`
 	// Range is nil unless the lock is a range lock.
 	Range *resource.Range `json:"range,omitempty"`
 }

@@ -177,6 +177,7 @@ func (s *Service) handleDescription(_ view.MemberID, message peer.Description) {
 	*s.Memory.HeapBytes += len(message.Labels)
 	pending.dump.labelBytes += len(message.Labels)
 	entry.Sequence, entry.AgeSeconds, entry.WasReplayed = message.Sequence, int64(message.AgeSeconds), message.WasReplayed
+	entry.WasConverted = entry.owner == s.Self && s.requester.Inspector.WasConverted(entry.lockID)
 	pending.dump.undescribedCount--
 	if delete(s.silentUntil, entry.owner); entry.isSilent {
 		pending.dump.silentCount--

@@ -210,21 +210,32 @@ func (l *lockRecord) getOptions(binding *bindingRecord) peer.LockOptions {
 		selectFlags(binding.hasOwner, peer.OptionOwner)
 }
 
+// The highest bit of lockRecord.grantedAtSecond marks a converted lock.
+const maxAgeSeconds, convertedBit = 1<<23 - 1, 1 << 7
+
 func (r *recordTable) getSecond() uint32 { return uint32((r.Now - r.StartedAt) / time.Second) }
 
 func (r *Requester) recordGrant(lock *lockRecord, mode resource.Mode, sequence uint64) {
 	if previous := lock.sequence.Load(); sequence <= previous {
 		panic(fmt.Sprintf("requester: a conversion to %v has sequence number %#x after %#x", mode, sequence, previous))
 	}
-	if second := r.getSecond(); lock.sequence.Load() == 0 || lock.getMode() == resource.NL { // A mount recognizes a converted lock by its age.
+	if second := r.getSecond() & maxAgeSeconds; lock.sequence.Load() == 0 || lock.getMode() == resource.NL {
 		lock.grantedAtSecond = [3]byte{byte(second), byte(second >> 8), byte(second >> 16)}
+	} else {
+		lock.grantedAtSecond[2] |= convertedBit
 	}
 	lock.setMode(mode)
 	lock.sequence.Store(sequence)
 }
 
-// getAgeSeconds returns the time since the lock's grant or its last conversion from NL, modulo 194 days. It may be up to one too high.
+// getAgeSeconds returns the time since the lock's grant or its last conversion from NL, modulo 97 days. It may be up to one too high.
 func (r *recordTable) getAgeSeconds(lock *lockRecord) uint32 {
 	at := lock.grantedAtSecond
-	return (r.getSecond() - (uint32(at[0]) | uint32(at[1])<<8 | uint32(at[2])<<16)) & (1<<24 - 1)
+	return (r.getSecond() - (uint32(at[0]) | uint32(at[1])<<8 | uint32(at[2])<<16)) & maxAgeSeconds
+}
+
+// WasConverted reports whether a lock has been converted up from a mode above NL, which has changed its sequence number.
+func (i *Inspector) WasConverted(lockID uint32) bool {
+	lock := i.findLock(lockID)
+	return lock != nil && lock.grantedAtSecond[2]&convertedBit != 0
 }
