@@ -129,15 +129,20 @@ func (e *enforcer) linkFile(guarded *guardedChange, in *fuse.LinkIn, name string
 // listHiddenEntries returns the hidden names in directory, or stops at the first other one. It returns neither if the
 // directory cannot be read.
 func (s *source) listHiddenEntries(directory *node) (hiddenNames []string, hasVisible bool) {
+	hiddenNames, hasVisible, _ = s.readHiddenEntries(directory)
+	return hiddenNames, hasVisible
+}
+
+func (s *source) readHiddenEntries(directory *node) (hiddenNames []string, hasVisible bool, err error) {
 	file, err := os.OpenFile(directory.getPath(), unix.O_DIRECTORY, 0)
 	if err != nil {
-		return nil, false
+		return nil, false, err
 	}
 	defer file.Close()
 	for {
 		next, err := file.Readdirnames(1)
 		if err != nil || !s.isHiddenName(next[0]) {
-			return hiddenNames, err == nil
+			return hiddenNames, err == nil, nil
 		}
 		hiddenNames = append(hiddenNames, next[0])
 	}

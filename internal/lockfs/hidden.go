@@ -149,7 +149,12 @@ func (r removal) replaceInSteps(hidden entryName) error {
 // the parent, so that they keep their modes, and users who could not reach them still cannot.
 func (r removal) emptyDirectory() (err error) {
 	fs, directory, parent := r.fs, r.victim, r.name.parent
-	names, hasVisible := fs.source.listHiddenEntries(directory)
+	var names []string
+	var hasVisible bool
+	_ = fs.retryAsOwner(directory, func() (err error) { // After a failure, the removal shows whether it is empty.
+		names, hasVisible, err = fs.source.readHiddenEntries(directory)
+		return err
+	})
 	if hasVisible {
 		return nil
 	}

@@ -199,12 +199,13 @@ func (f *fixture) runUserScript(script string) (paths []string) {
 	return paths
 }
 
-// Each directory is removed by a user who owns neither it nor the open file, and may not even write to it.
+// Each directory is removed by a user who owns neither it nor the open file, and may not even read it.
 func testRemovalOfForeignDirectories(f *fixture) {
 	paths := f.runUserScript(`as 100 300 mkdir -m 777 "$1/a"
 		as 100 300 sh -ec 'mkdir "$0/a/b"; echo pixels > "$0/a/b/frame"' "$1"
 		exec 3< "$2/a/b/frame"
 		as 100 300 rm "$1/a/b/frame"
+		as 100 300 chmod 700 "$1/a/b"
 		as 101 300 rmdir "$3/a/b"
 		as 102 300 rmdir "$1/a"
 		test "$(cat <&3)" = pixels; test -z "$(ls -A "$2")"`)
