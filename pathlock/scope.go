@@ -46,9 +46,9 @@ func (e *ObstacleError) Error() string {
 func (e *ObstacleError) Unwrap() error { return e.Err }
 
 // A job below a tree may need a further lock or file before it can finish. So the tree lock waits in attempts, and
-// holds nothing between two of them.
+// holds nothing between two of them. Their length has no limit, so that one of them outlasts the holders below.
 const (
-	minAttemptTimeout, maxAttemptTimeout = 2 * time.Second, 16 * time.Second
+	minAttemptTimeout = 2 * time.Second
 	// A pause has half the length of the attempt before it, and ends once a try-lock finds the obstacle gone.
 	pauseDivisor      = 2
 	pausePollInterval = 100 * time.Millisecond
@@ -159,6 +159,10 @@ func (p *guardPlan) addPath(r *Resolution, scope Scope, mode loftlock.Mode) erro
 	if r.exists {
 		p.addGuard(accessPhase, Name{Lockspace: lockspace, Name: resource.FormatInodeAccessName(r.file.number)}, mode)
 	}
+	if isDirectory {
+		name := resource.FormatPathAccessName(strings.TrimPrefix(r.pathNames[1].Name, r.volume.trees[1].family))
+		p.addGuard(accessPhase, Name{Lockspace: lockspace, Name: name}, mode)
+	}
 	if r.exists && !isDirectory {
 		opened := Name{Lockspace: lockspace, Name: fmt.Sprint("inode/", r.file.number)}
 		p[barrierPhase] = append(p[barrierPhase], loftlock.SetMember{Resource: opened.Resource(loftlock.Open), Mode: mode})
@@ -241,9 +245,11 @@ func (s *scopeRequest) acquire(ctx context.Context, acquireNames func() (unlock 
 		if s.pauseForObstacle(ctx, *obstacle, timeout/pauseDivisor); ctx.Err() != nil {
 			return nil, &ObstacleError{*obstacle, ctx.Err()}
 		}
-		timeout = min(2*timeout, maxAttemptTimeout)
+		timeout = extendAttemptTimeout(timeout)
 	}
 }
+
+func extendAttemptTimeout(timeout time.Duration) time.Duration { return 2 * timeout }
 
 func (s *scopeRequest) createPlan(ctx context.Context) (guardPlan, error) {
 	request, err := newSetRequest(ctx, s.client, s.members, nil)
@@ -300,15 +306,39 @@ func checkNestedTrees(sharedPaths map[Name]string, writers []*Resolution) error 
 	return nil
 }
 
-// errPlanChanged ends an attempt during which a file was created, replaced or removed.
+// errPlanChanged ends an attempt during which a directory of a path was created, replaced or removed.
 var errPlanChanged = errors.New("the path has changed during the wait")
 
 // runAttempt adds the locks that it gets to guards. obstacle is set if that lock was not granted in time.
 func (s *scopeRequest) runAttempt(ctx context.Context, guards *guardSet, timeout time.Duration) (obstacle *loftlock.SetMember, err error) {
 	plan, err := s.createPlan(ctx)
-	if err != nil {
-		return nil, err
+	isLocked := map[loftlock.SetMember]bool{}
+	for missing := plan; err == nil; {
+		if obstacle, err = s.lockPlan(ctx, guards, missing, timeout); err != nil {
+			return obstacle, err
+		}
+		for _, member := range slices.Concat(missing[accessPhase:]...) {
+			isLocked[member] = true
+		}
+		if missing, err = s.createPlan(ctx); err == nil && !slices.EqualFunc(plan[:accessPhase], missing[:accessPhase], slices.Equal) {
+			return nil, errPlanChanged
+		}
+		// A file may have been replaced before its entry's guard was granted. A new attempt would let that happen again.
+		clear(missing[:accessPhase])
+		for phase := accessPhase; phase < phaseCount; phase++ {
+			missing[phase] = slices.DeleteFunc(missing[phase], func(member loftlock.SetMember) bool { return isLocked[member] })
+		}
+		if len(missing[accessPhase]) == 0 {
+			break
+		}
 	}
+	return nil, err
+}
+
+// lockPlan is runAttempt for one plan.
+func (s *scopeRequest) lockPlan(
+	ctx context.Context, guards *guardSet, plan guardPlan, timeout time.Duration,
+) (obstacle *loftlock.SetMember, err error) {
 	requested, err := s.moveIntoJobs(ctx, plan)
 	if err != nil {
 		return nil, err
@@ -336,11 +366,7 @@ func (s *scopeRequest) runAttempt(ctx context.Context, guards *guardSet, timeout
 			}
 		}
 	}
-	current, err := s.createPlan(ctx)
-	if err == nil && !slices.EqualFunc(plan[:], current[:], slices.Equal) {
-		err = errPlanChanged
-	}
-	return nil, err
+	return nil, nil //nolint:nilnil // There is no obstacle.
 }
 
 const guardBatchSize = 256

@@ -26,6 +26,12 @@ func FormatEntryAccessName(directoryInode uint64, leaf string) string {
 	return FormatInodeAccessName(directoryInode) + "/" + leaf
 }
 
+// FormatPathAccessName returns the name that a mount holds for a directory above its source whose inode number it cannot
+// read. pathInFileSystem is absolute and clean.
+func FormatPathAccessName(pathInFileSystem string) string {
+	return FormatInodeAccessName(0) + strings.TrimSuffix(pathInFileSystem, "/")
+}
+
 // FormatLinkName returns the name that a path lock holds for each symbolic link of a mount that its path traverses: in PR
 // if more components follow the link, and otherwise in CR for a reader and NL for a writer. Only the mount's queries use it.
 func FormatLinkName(inode uint64) string { return "//link/" + strconv.FormatUint(inode, 10) }

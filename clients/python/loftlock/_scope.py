@@ -34,9 +34,9 @@ from ._steps import Steps
 from ._treenames import list_tree_names, list_volume_tree_names
 
 # A job below a tree may need a further lock or file before it can finish. So the tree lock waits
-# in attempts, and holds nothing during the pause between two, which is half as long.
+# in attempts, and holds nothing during the pause between two, which is half as long. Their length
+# has no limit, so that one of them outlasts the holders below.
 _MIN_ATTEMPT_TIMEOUT = 2.0
-_MAX_ATTEMPT_TIMEOUT = 16.0
 _PAUSE_POLL_INTERVAL = 0.1
 # The time that an enforced try-lock gives the mounts to release their idle locks.
 _IDLE_RELEASE_TIMEOUT = 1.0
@@ -138,7 +138,10 @@ def _list_access_names(resolution: Resolution) -> list[tuple[int, bytes]]:
         names += [(_SUMMARY, entry.rpartition(b"/")[0]), (_ACCESS, entry)]
     if file := resolution.file:
         names.append((_ACCESS, b"access/%d" % file.st_ino))
-        if not stat.S_ISDIR(file.st_mode):
+        if stat.S_ISDIR(file.st_mode):  # for the mounts of its subdirectories
+            source_path = resolution.path_names[1].name.removeprefix(b"source/.")
+            names.append((_ACCESS, b"access/0" + source_path.rstrip(b"/")))
+        else:
             names.append((_OPEN, b"inode/%d" % file.st_ino))
     return names
 
@@ -182,7 +185,7 @@ class ScopeRequest:
                 raise failure
             elif self._obstacle:
                 yield from self._pause(self._obstacle)
-                self._timeout = min(2 * self._timeout, _MAX_ATTEMPT_TIMEOUT)
+                self._timeout *= 2
 
     def _create_plan(self) -> Steps[_Plan]:
         hold = self._hold
@@ -192,8 +195,24 @@ class ScopeRequest:
         return plan
 
     def _run_attempt(self) -> Steps[bool]:
-        """Return false if a file was created, replaced or removed meanwhile."""
-        hold, plan = self._hold, (yield from self._create_plan())
+        """Return false if a directory of a path was created, replaced or removed meanwhile."""
+        missing = plan = yield from self._create_plan()
+        locked: list[set[tuple[Key, Mode]]] = [set() for _ in _KINDS]
+        while True:
+            yield from self._lock_plan(missing)
+            for known, members in zip(locked, missing):
+                known.update(members)
+            current = yield from self._create_plan()
+            if current[:_ACCESS] != plan[:_ACCESS]:
+                return False
+            # A file may have been replaced before its entry's guard was granted. A new attempt
+            # would let that happen again.
+            missing = [[m for m in new if m not in known] for known, new in zip(locked, current)]
+            if not missing[_ACCESS]:
+                return True
+
+    def _lock_plan(self, plan: _Plan) -> Steps[None]:
+        hold = self._hold
         job_lockspaces: dict[bytes, bytes] = {}
         for phase, kind in enumerate(_KINDS):
             modes = {}
@@ -215,7 +234,6 @@ class ScopeRequest:
             if phase >= _NESTED:
                 yield from names.release(hold.get_query_timeout())
                 hold.guards.pop()
-        return plan == (yield from self._create_plan())
 
     def _request_name(self, names: NameSet, phase: int, key: Key) -> Steps[None]:
         hold, member = self._hold, Member(key[2], key[1], _KINDS[phase], names.modes[key])
