@@ -11,4 +11,4 @@ and that name is rightly missing. So after a conflict the mount reads the caller
 
 **Cost.** The first creation in a directory looks its name up twice in the source.
 
-**Tests.** `TestNamespaceUnderEnforcedLocks`: `MissingNames`, `Bind`.
+**Tests.** `TestEnforcementBesideNameChanges`: `MissingNames`, `Bind`.

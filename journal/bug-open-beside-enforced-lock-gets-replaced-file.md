@@ -14,9 +14,10 @@ A file that no known name leads to takes the guard of its inode.
 
 **What failed.** The first version also restarted the truncation that follows an `open` with `O_TRUNC`, which gave `ESTALE`. The second requested the locks again for the repeated request. If the first had
 borrowed them from another descriptor of the process, it then waited for an enforced lock that waited for it, until a timeout of 1 s. The request now takes over the retained locks.
+The third took a missing name for the end of a restarted call. Linux asks twice, and the name can return in between, so `opendir` got a second `ESTALE`.
 The stress test also showed that borrowed descriptors lent again, so that one process with overlapping opens delayed each save. Without that and the timeout, a save took about 0.12 s instead of 1.4 s on a loaded machine.
 
 **Cost.** One lookup in the source for an `open` that uses no lookup and no cached entry, or whose access locks are newer than its lookup. An `open` with `O_NOFOLLOW`, or by an untraceable caller, fails with `ESTALE` if two
 enforced locks in succession replace its file.
 
-**Tests.** `TestNamespaceUnderEnforcedLocks`: `AppendsBesideSaves`, `WaitAfterFailedWait`, `RemovedSecondLink`, `OpenWithoutName`.
+**Tests.** `TestEnforcementBesideNameChanges`: `AppendsBesideSaves`, `WaitAfterFailedWait`, `RemovedSecondLink`, `OpenWithoutName`.

@@ -40,9 +40,12 @@ func (e *enforcer) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name st
 		}
 	}
 	status := l.findName(state)
+	if _, isRetry := e.retryLinks.Load(out.NodeId); status.Ok() && out.Mode&unix.S_IFMT == unix.S_IFLNK && !isRetry {
+		return l.checkSymlink()
+	}
 	if state.hasRetainedAccess && l.isMissing(status) {
 		if described, isKnown := readPathCall(header.Pid); isKnown && !l.mayCreate(described) {
-			l.call.finish() // The restarted call has ended.
+			l.call.releaseRetained() // The restarted call ends, unless the kernel asks again and the name has returned.
 		}
 	}
 	return status
@@ -129,6 +132,38 @@ func (l enforcedLookup) findName(state callState) fuse.Status {
 		return fuse.ENOENT
 	}
 	return status
+}
+
+// checkSymlink follows the report of a symbolic link. An open waits while the holder of an enforced lock may retarget that,
+// and the kernel then caches no entry. The link's own READLINK cannot wait, since the kernel shares and caches its result.
+func (l enforcedLookup) checkSymlink() fuse.Status {
+	described, _ := readPathCall(l.from.threadID)
+	if described.oldPath != 0 { // A rename would take the entry to a name that may have an enforced lock.
+		l.out.SetEntryTimeout(0)
+	}
+	l.access.IsWrite, l.access.PassesWaiters = false, true
+	hold, err := l.tryHold()
+	if conflict, isConflict := errors.AsType[*accesslock.ConflictError](err); isConflict && described.isOpen && described.followsLinks {
+		l.fileSystem.Forget(l.out.NodeId, 1)
+		return l.reportWait(conflict)
+	}
+	if err == nil {
+		hold.Release()
+	}
+	return fuse.OK
+}
+
+// hasCachedAccess reports whether the mount's cached locks show that no exclusive enforced lock covers name.
+func (fs *fileSystem) hasCachedAccess(name entryName) bool {
+	call := accessCall{enforcer: &enforcer{fileSystem: fs}}
+	fs.mutex.Lock()
+	call.addFile(name)
+	fs.mutex.Unlock()
+	hold := fs.accessLocks.HoldCached(call.access)
+	if hold != nil {
+		hold.Release()
+	}
+	return hold != nil || fs.passthrough.usesPassthrough()
 }
 
 // restartChange returns the error for a change that does not follow links, and whose path has a missing name.

@@ -39,6 +39,7 @@ const (
 func (fs *fileSystem) newAccessTable() *accesslock.Table {
 	return accesslock.NewTable(accesslock.Config{
 		Client: fs.client, Lockspace: fs.lockspace, QueryLocks: fs.queryLocks, QueryLocalLocks: fs.queryLocalLocks, ListProcesses: listProcesses,
+		ListEntries: fs.listAccessEntries, OuterEntries: fs.source.listOuterEntries(),
 		MaxLockCount: min(max(fs.nodes.maxIdleCount/filesPerAccessLock, minAccessLockCount), maxAccessLockCount),
 	})
 }
@@ -83,11 +84,12 @@ func (e *enforcer) newCall(cancel <-chan struct{}, header *fuse.InHeader, isWrit
 // addDirectory adds the entries that lead to directory, from the root on. It needs the mutex.
 func (c *accessCall) addDirectory(directory *node) {
 	start := len(c.access.Directories)
-	c.access.Directories = slices.Grow(c.access.Directories, 8)
+	c.access.Directories, c.access.DirectoryInodes = slices.Grow(c.access.Directories, 12), append(c.access.DirectoryInodes, directory.inode)
 	for ; directory.parent != nil && len(c.access.Directories)-start < maxReopenDepth; directory = directory.parent {
 		c.access.Directories = append(c.access.Directories, accesslock.Entry{Inode: directory.parent.inode, Name: directory.name})
 	}
 	c.access.Directories = append(c.access.Directories, accesslock.Entry{Inode: c.root.inode})
+	c.access.Directories = append(c.access.Directories, c.accessLocks.GetOuterEntries()...)
 	slices.Reverse(c.access.Directories[start:])
 }
 
@@ -266,6 +268,7 @@ func (c *accessCall) run(handle *uint64, operation func() fuse.Status) fuse.Stat
 	switch {
 	case handle != nil && status.Ok():
 		hold.KeepForHandle(*handle)
+		c.accessLocks.FollowMove(c.lifetime, *handle) // A directory may have moved during the call.
 	case status == fuse.Status(unix.ESTALE) && c.walked.target != nil: // The call has no second restart for a wait.
 		c.calls.getCall(c.from.threadID).retainAccess(c, hold, restartTimeout)
 	default:
@@ -280,7 +283,12 @@ func (c *accessCall) run(handle *uint64, operation func() fuse.Status) fuse.Stat
 // Open implements fuse.RawFileSystem.
 func (e *enforcer) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	call := e.newCall(cancel, &in.InHeader, in.Flags&(unix.O_ACCMODE|unix.O_TRUNC) != unix.O_RDONLY).addNode(in.NodeId)
-	return call.run(&out.Fh, func() fuse.Status { return e.fileSystem.Open(cancel, in, out) })
+	return call.run(&out.Fh, func() fuse.Status {
+		if err := call.checkUncoveredWriters(call.walked.target); err != nil {
+			return toStatus(err)
+		}
+		return e.fileSystem.Open(cancel, in, out)
+	})
 }
 
 // OpenDir implements fuse.RawFileSystem.
@@ -380,8 +388,15 @@ func (e *enforcer) changeEntries(cancel <-chan struct{}, header *fuse.InHeader, 
 	}
 	return guarded.run(func() fuse.Status {
 		change := entryChange{fs: e.fileSystem, from: guarded.source.from, guarded: &guarded, header: header, flags: flags}
-		defer guarded.source.recordChangedNames(&change)
-		return change.resolveParents(names)
+		if err := guarded.source.checkRemovedFile(flags); err != nil {
+			return toStatus(err)
+		}
+		status := change.resolveParents(names)
+		guarded.source.recordChangedNames(&change)
+		if status.Ok() && change.isRename() {
+			guarded.finishRename(&change)
+		}
+		return status
 	})
 }
 
@@ -417,11 +432,35 @@ func (fs *fileSystem) getEntryAccessName(target *node) string {
 	if parent != nil {
 		return resource.FormatEntryAccessName(parent.inode, name)
 	}
-	var root, above unix.Statx_t
-	flags := fs.source.getStatFlags()
-	if fs.source.pathInFileSystem == "/" || unix.Statx(fs.source.descriptor, ".", flags, unix.STATX_MNT_ID, &root) != nil ||
-		unix.Statx(fs.source.descriptor, "..", flags, unix.STATX_INO|unix.STATX_MNT_ID, &above) != nil || above.Mnt_id != root.Mnt_id {
+	var above unix.Statx_t
+	if fs.source.pathInFileSystem == "/" || !fs.source.isInSameMount("..") ||
+		unix.Statx(fs.source.descriptor, "..", fs.source.getStatFlags(), unix.STATX_INO, &above) != nil {
 		return ""
 	}
 	return resource.FormatEntryAccessName(above.Ino, path.Base(fs.source.pathInFileSystem))
+}
+
+// listOuterEntries returns a name for each directory above the source, whose enforced tree lock another mount may have granted.
+// That is its inode number, or its path in the file system if this machine has mounted only a part of that.
+func (s *source) listOuterEntries() (entries []accesslock.Entry) {
+	outerPath := s.pathInFileSystem
+	for relativePath, directory := range s.iterateDirectories {
+		if relativePath != "" && outerPath != "/" && s.isInSameMount(relativePath) {
+			entries, outerPath = append(entries, accesslock.Entry{Inode: directory.inode}), path.Dir(outerPath)
+		} else if relativePath != "" {
+			break
+		}
+	}
+	for len(outerPath) > 1 {
+		outerPath = path.Dir(outerPath)
+		entries = append(entries, accesslock.Entry{Name: outerPath[1:]})
+	}
+	return entries
+}
+
+// isInSameMount reports whether the source and the directory at relativePath have one mount.
+func (s *source) isInSameMount(relativePath string) bool {
+	var root, other unix.Statx_t
+	return unix.Statx(s.descriptor, ".", s.getStatFlags(), unix.STATX_MNT_ID, &root) == nil &&
+		unix.Statx(s.descriptor, relativePath, s.getStatFlags(), unix.STATX_MNT_ID, &other) == nil && root.Mnt_id == other.Mnt_id
 }

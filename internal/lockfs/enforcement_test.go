@@ -2,10 +2,12 @@ package lockfs
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"slices"
 	"strings"
 	"syscall"
@@ -238,6 +240,10 @@ func testEnforcedTreeIsReplaced(f *fixture) {
 }
 
 func testSignalsEndEnforcedWait(f *fixture) {
+	// A shell cannot trap a signal that it has inherited as ignored, as under nohup. A handler is not inherited.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, unix.SIGHUP)
+	defer signal.Stop(hangups)
 	f.runScript(`cd "$1"; mkdir signals; echo old > signals/frame`)
 	job := f.startJob(1, "--enforce", "--tree", "signals")
 	job.runLine("true")
@@ -384,6 +390,7 @@ func TestJobCanFlockItsEnforcedFile(t *testing.T) {
 	}
 	outsider.runLine("$L run file flock -n -E9 file true; [ $? = 9 ]") // A lock without --enforce forms no job.
 	outsider.runLine("$L run -s --enforce file flock -n -E9 file true; [ $? = 9 ]")
+	outsider.runLine("$L run --close --enforce file flock -n -E9 file true; [ $? = 9 ]") // The flock could outlast the job's lock.
 
 	job := f.startJob(nodeCount, "--enforce", "file")
 	job.runLine("exec 3< file; flock -n 3")
@@ -396,12 +403,13 @@ func TestJobCanFlockItsEnforcedFile(t *testing.T) {
 func TestEnforcementFollowsRenameByHolder(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, localcluster.Options{})
-	f.runScript(`cd "$1"; mkdir -p other tree a/b; touch file target tree/frame a/b/frame; ln -s target link`)
+	f.runScript(`cd "$1"; mkdir -p other tree a/b; touch file target tree/frame a/b/frame; ln -s target link; ln -s target retargeted`)
 	for index, test := range []struct{ arguments, change, name string }{
 		{"file", "printf ne > file; mv file moved", "moved"},
 		{"created", "printf ne > created; mv created other/first; mv other/first other/second", "other/second"},
 		{"linked", "printf ne > linked; ln linked other/link; rm linked", "other/link"},
 		{"--tree tree", "printf ne > tree/frame; mv tree moved-tree", "moved-tree/frame"},
+		{"retargeted", "printf ne > next; ln -sfn next retargeted; sleep 2.2; ls -l", "retargeted"},
 		{"link", "rm link; printf ne > link", "link"},
 		// The source must not reuse the directories' inode numbers.
 		{"a/b/frame", "mkdir -p c/b; rm -r a; mv c a; printf ne > a/b/frame", "a/b/frame"},
@@ -447,18 +455,46 @@ func TestEnforcementFollowsRenameUnderNextLockOfProcess(t *testing.T) {
 
 func TestEnforcementCoversDirectoryThatReplacesRenamedOne(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "has the content")
 	f := newFixture(t, localcluster.Options{})
 	f.runScript(`cd "$1"; mkdir shot`)
 	job := f.startJob(1, "--enforce", "shot/frame")
 	job.runLine("mv shot previous; mkdir shot; printf ne > shot/frame")
 	read := f.startRead(f.mounts[1].getPath("shot/frame"))
-	select {
-	case err := <-read:
-		f.check(err)
-	case <-time.After(clustertest.Timeout / 2):
-	}
+	f.waitForAccessWaiters(1)
+	job.runLine("printf w >> shot/frame")
 	job.finish()
+	f.waitForResults(read)
+}
+
+// The test delays each attempt at the summary lock of the directory, and replaces the file meanwhile.
+func TestEnforcedLockBesideIncessantReplacement(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	path, client := f.mounts[0].getPath("file"), clustertest.Dial(f, f.cluster, 1)
+	f.writeFile(path, "")
+	summary := f.getResource("access", "", loftlock.Write)
+	blocker, err := client.Lock(f.Context(), summary, loftlock.PR)
+	f.check(err)
+	started := f.startJob(2, "--enforce", "file").startLine("true")
+	for attemptCount := 1; ; attemptCount++ {
+		f.waitForWaiters(client, summary, 1)
+		f.writeFile(path+".new", "")
+		f.check(os.Rename(path+".new", path))
+		results := make(chan loftlock.Result, 1)
+		_, err := client.LockAsync(summary, loftlock.PR, func(result loftlock.Result) { results <- result })
+		f.check(errors.Join(err, blocker.Unlock(f.Context())))
+		select {
+		case err := <-started:
+			f.check(err)
+			return
+		case result := <-results:
+			f.check(result.Err)
+			blocker = result.Lock
+		}
+		if attemptCount == 20 {
+			f.Fatalf("the enforced lock has given up %d attempts", attemptCount)
+		}
+	}
 }
 
 func TestCopyOfDirectoryOutlastsPublish(t *testing.T) {

@@ -138,6 +138,9 @@ func (c *entryCache) prepareLookup(from caller, parent, child *node) (isCacheabl
 // The caller has pinned the meta lock of the parent, and has counted the lookup, so that no FORGET erases the record.
 // It calls getPending under the mutex.
 func (c *entryCache) cacheEntry(name entryName, child *node, attributeTimeout time.Duration, getPending func() *pendingEntry) time.Duration {
+	if isSymlink(child) && !c.fs.hasCachedAccess(name) { // See checkSymlink.
+		return 0
+	}
 	pin, isPinned := c.fs.locks.tryPin(claimName(child, loftlock.PR))
 	if !isPinned {
 		return 0

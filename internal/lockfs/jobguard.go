@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"sync"
 	"time"
@@ -32,14 +33,17 @@ type savedJobGuard struct {
 	Entry   accesslock.Entry
 	PID     int32
 	Origins []accesslock.JobLock
+	// MovedInode, if not zero, is the directory whose rename away from Entry has needed the guard.
+	MovedInode uint64
 }
 
 // jobGuard is a guard that the mount holds for a job.
 type jobGuard struct {
 	holderWatch
-	entry   accesslock.Entry
-	session *session
-	locks   []*loftlock.Lock
+	entry      accesslock.Entry
+	movedInode uint64
+	session    *session
+	locks      []*loftlock.Lock
 }
 
 // jobGuardTable has the granted guards. It is safe for concurrent use.
@@ -55,7 +59,7 @@ func (t *jobGuardTable) acquireGuard(ctx context.Context, saved savedJobGuard, i
 	summary, guard, barrier := fs.accessLocks.ListGuardLocks(saved.Entry)
 	g := &jobGuard{
 		holderWatch: holderWatch{fs: fs, proxied: guard.Resource, yieldMode: loftlock.PR, origins: slices.Clone(saved.Origins)},
-		entry:       saved.Entry, session: fs.daemon.referenceSession(fs.lifetime, pid, fs.advisory.restoreHolders),
+		entry:       saved.Entry, movedInode: saved.MovedInode, session: fs.daemon.referenceSession(fs.lifetime, pid, fs.advisory.restoreHolders),
 	}
 	var err error
 	if g.session.PID != pid { // The job would wait for a guard of the shared session.
@@ -109,7 +113,7 @@ func (t *jobGuardTable) findGuard(entry accesslock.Entry) *jobGuard {
 func (t *jobGuardTable) save() (saved []savedJobGuard) {
 	for _, value := range t.byResource.Range {
 		g, _ := value.(*jobGuard)
-		saved = append(saved, savedJobGuard{g.entry, g.session.PID, g.listOrigins()})
+		saved = append(saved, savedJobGuard{g.entry, g.session.PID, g.listOrigins(), g.movedInode})
 	}
 	return saved
 }
@@ -189,7 +193,7 @@ func (c *guardedChange) requireGuard(ctx context.Context, name entryName, origin
 	} else if held.addOrigins(origins) { // It may be left from an earlier lock of the same process.
 		return nil
 	}
-	c.missing = &savedJobGuard{entry, origins[0].Holder.PID, origins}
+	c.missing = &savedJobGuard{Entry: entry, PID: origins[0].Holder.PID, Origins: origins}
 	return errNeedsGuard
 }
 
@@ -197,6 +201,11 @@ func (c *guardedChange) requireGuard(ctx context.Context, name entryName, origin
 func (c *guardedChange) coverMove(ctx context.Context, m move) error {
 	if c == nil || c.source.hold == nil || m.destination.parent == nil {
 		return nil
+	}
+	if m.source.parent != nil && m.file.isDirectory() {
+		if err := c.coverRenamedDirectory(ctx, m); err != nil {
+			return err
+		}
 	}
 	sources := c.source.access.Files // A link does not say from which name it is made.
 	if m.source.parent != nil {
@@ -206,7 +215,9 @@ func (c *guardedChange) coverMove(ctx context.Context, m move) error {
 		if !c.source.hold.MayHaveJobGuard(entry) {
 			continue
 		}
-		if held := c.source.jobGuards.findGuard(entry); held != nil {
+		if held := c.source.jobGuards.findGuard(entry); held != nil && held.movedInode == m.file.inode {
+			return nil // That guard is for the directory's successor.
+		} else if held != nil {
 			return c.requireGuard(ctx, m.destination, held.listOrigins()...)
 		}
 		if origin, err := c.source.accessLocks.FindJobGuard(ctx, c.source.from.threadID, entry); err != nil {
@@ -216,6 +227,44 @@ func (c *guardedChange) coverMove(ctx context.Context, m move) error {
 		}
 	}
 	return nil
+}
+
+// coverRenamedDirectory requires a guard on the source of m if the caller's job has an enforced lock on a path below that.
+func (c *guardedChange) coverRenamedDirectory(ctx context.Context, m move) error {
+	fs := c.source.fileSystem
+	fs.mutex.Lock()
+	pathName := sourceFamily + path.Join("/", fs.source.pathInFileSystem, m.source.parent.buildPath(), m.source.name)
+	fs.mutex.Unlock()
+	if len(resource.FormatTreeName(pathName)) > loftlock.MaxNameLength {
+		return nil
+	}
+	anchor, err := fs.accessLocks.FindJobAnchor(ctx, c.source.from.threadID, pathName)
+	if anchor == nil {
+		return err
+	}
+	if err = c.requireGuardIfEnforced(ctx, m.source, *anchor); c.missing != nil {
+		c.missing.MovedInode = m.file.inode
+	}
+	return err
+}
+
+// finishRename follows change, which has succeeded, under its access locks.
+func (c *guardedChange) finishRename(change *entryChange) {
+	fs, moved, replaced := c.source.fileSystem, change.entries[0].child, change.getLast().child
+	if isSymlink(moved) && c.source.hold != nil && c.source.hold.IsWithinJob() {
+		fs.entries.revokeEntries(moved) // See checkSymlink.
+	}
+	if moved == nil || !moved.isDirectory() && (replaced == nil || !replaced.isDirectory()) {
+		return
+	}
+	fs.accessLocks.FollowMoves(fs.lifetime)
+	if g := fs.jobGuards.findGuard(getAccessEntry(change.getLast().entryName)); g != nil && g.movedInode == moved.inode {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		if len(g.origins) == 1 { // The directory is back, and has brought the guards below it.
+			g.origins = nil
+		}
+	}
 }
 
 // coverRemovedDirectory requires a guard on name if it leads to an empty directory, in which the caller's job has one.
@@ -232,19 +281,24 @@ func (c *guardedChange) coverRemovedDirectory(ctx context.Context, name entryNam
 
 // coverRemovedSymlink requires a guard on the name of link if the process of writer, whose path ends in link, has an enforced lock.
 func (c *guardedChange) coverRemovedSymlink(ctx context.Context, link *node, writer accesslock.JobLock) error {
+	c.source.mutex.Lock()
+	name := entryName{link.parent, link.name}
+	c.source.mutex.Unlock()
+	return c.requireGuardIfEnforced(ctx, name, writer)
+}
+
+// requireGuardIfEnforced is requireGuard if the process that holds origin has an enforced lock.
+func (c *guardedChange) requireGuardIfEnforced(ctx context.Context, name entryName, origin accesslock.JobLock) error {
 	fs := c.source.fileSystem
 	var listing loftlock.LockListing
 	if err := fs.runQuery(ctx, func() (err error) {
 		listing, err = fs.client.ListLocks(ctx, loftlock.LockFilter{
-			Node: writer.Holder.Node, PID: writer.Holder.PID, Lockspace: fs.lockspace, Kind: new(loftlock.Open),
+			Node: origin.Holder.Node, PID: origin.Holder.PID, Lockspace: fs.lockspace, Kind: new(loftlock.Open),
 			Directories: []string{resource.AccessPrefix}, Limit: 1,
 		})
 		return err
 	}); err != nil || len(listing.Locks) == 0 {
 		return err
 	}
-	fs.mutex.Lock()
-	name := entryName{link.parent, link.name}
-	fs.mutex.Unlock()
-	return c.requireGuard(ctx, name, writer)
+	return c.requireGuard(ctx, name, origin)
 }

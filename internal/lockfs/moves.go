@@ -119,6 +119,7 @@ func (t *moveTracker) followDirectory(ctx context.Context, directory *node) {
 		return
 	}
 	t.fs.entries.runWithDirectoryLocks(func() { t.settleDirectory(directory, entryName{ancestor, pathBelow}) })
+	t.fs.accessLocks.FollowMoves(t.fs.lifetime)
 }
 
 // receiveOwner gives the kernel the owner that another node has given fifo.

@@ -18,13 +18,14 @@ import (
 )
 
 // test/guest/nfs-names.sh runs these on NFS.
-func TestNamespaceUnderEnforcedLocks(t *testing.T) {
+func TestEnforcementBesideNameChanges(t *testing.T) {
 	t.Parallel()
 	_ = unix.Prctl(unix.PR_SET_PTRACER, unix.PR_SET_PTRACER_ANY, 0, 0, 0) // See TestNamespace.
 	runSubtests(t, newNamespaceFixture(t), map[string]func(*fixture){
 		"AppendsBesideSaves": testAppendsBesideSaves, "WaitAfterFailedWait": testWaitAfterFailedWait,
 		"RemovedSecondLink": testRemovedSecondLink, "OpenWithoutName": testOpenWithoutName,
 		"MissingNames": testChangesOfMissingNamesWait, "Bind": testBindBelowEnforcedTree,
+		"RenamedDirectory": testOpenFileFollowsRenamedDirectory, "UncoveredWriters": testHolderIsRefusedFileOfUncoveredWriter,
 	})
 }
 

@@ -47,6 +47,7 @@ run_in_guest 1 bash -es "$@" <<-'END'
 		run_test TestSharedWithNFS export /export
 		run_test TestNamespace export "/nfs$version/export1"
 		run_test TestNamespace export /export
+		run_test TestEnforcementBesideNameChanges export "/nfs$version/export1"
 		rm -rf /export/* # The next test uses fixed names.
 		run_test TestChangesUnderPathLocks export "/nfs$version/export1"
 	done

@@ -25,6 +25,8 @@ type Access struct {
 	IsWrite  bool
 	// Directories lead to the file, and are held for as long as it is open.
 	Directories []Entry
+	// DirectoryInodes has the directories to which those lead.
+	DirectoryInodes []uint64
 	// Files are held only during the call. An enforced lock finds an open file by the mount's open lock.
 	Files []Entry
 	// Inode is that of the file that the call opens, if it is known.
@@ -79,6 +81,8 @@ type Opener struct {
 	IsWithinJob bool
 	// HasBorrowed says that the call has passed an enforced lock because its process had the file open.
 	HasBorrowed bool
+	// DirectoryInodes is that of the Access.
+	DirectoryInodes []uint64
 }
 
 // request is one attempt to get a Hold.
@@ -92,7 +96,7 @@ type request struct {
 
 func (t *Table) newRequest(access Access) request {
 	return request{Table: t, access: access, hold: &Hold{
-		table: t, opener: Opener{ThreadID: access.ThreadID, Inode: access.Inode, IsWrite: access.IsWrite},
+		table: t, opener: Opener{ThreadID: access.ThreadID, Inode: access.Inode, IsWrite: access.IsWrite, DirectoryInodes: access.DirectoryInodes},
 		directories: make([]*cachedLock, len(access.Directories)), files: make([]*cachedLock, len(access.Files)),
 	}}
 }

@@ -46,6 +46,8 @@ type cachedLock struct {
 	grantTime time.Time
 	// jobPID, for nestedKind, has held the enforced lock at some time since this grant.
 	jobPID int32
+	// confirmationTime is when FindTreeJob has last seen that lock.
+	confirmationTime time.Time
 }
 
 // Config configures a Table.
@@ -58,6 +60,10 @@ type Config struct {
 	QueryLocks func(context.Context, loftlock.Resource) (loftlock.LockDump, error)
 	// QueryLocalLocks is QueryLocks, repeated until the dump has the holders of this node.
 	QueryLocalLocks func(context.Context, loftlock.Resource) (loftlock.LockDump, error)
+	// OuterEntries stand for the directories above the mount's source, the innermost first.
+	OuterEntries []Entry
+	// ListEntries returns the present Access.Directories for Access.DirectoryInodes.
+	ListEntries func(inodes []uint64) []Entry
 	// ListProcesses returns the process of a thread, followed by its ancestors.
 	ListProcesses func(threadID uint32) []int32
 }
@@ -76,6 +82,9 @@ type Table struct {
 func NewTable(config Config) *Table {
 	return &Table{config: config, available: map[Key]*cachedLock{}, handles: map[uint64]*Hold{}}
 }
+
+// GetOuterEntries returns Config.OuterEntries.
+func (t *Table) GetOuterEntries() []Entry { return t.config.OuterEntries }
 
 func (t *Table) getResource(key Key) loftlock.Resource {
 	name := resource.FormatInodeAccessName(key.Inode)
