@@ -142,6 +142,8 @@ type LoadReport struct {
 	MasteredBytes     int64 `json:"mastered_bytes"`
 	MasteredResources int64 `json:"mastered_resources"`
 	HeldLocks         int64 `json:"held_locks"`
+	// SurplusBytes is the part of UsedBytes that a server keeps beyond its effective cap, for its own clients.
+	SurplusBytes int64 `json:"surplus_bytes,omitempty"`
 	// ClientRate and MasterRate are the operations per second that the node
 	// receives from its clients and serves as a master.
 	ClientRate int64 `json:"client_rate"`

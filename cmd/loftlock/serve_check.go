@@ -58,7 +58,7 @@ func checkReplay(ctx context.Context, settings *config.Config) error {
 		return errors.New("the node is suspended, so its clients might not wait for the next daemon: restart it once it has a lease")
 	}
 	var peers []view.Member
-	workerCount := 0
+	workerCount, clusterBytes := 0, running.Load.UsedBytes-running.Load.SurplusBytes
 	for index := range status.Nodes {
 		switch node := &status.Nodes[index]; {
 		case node.Role == loftlock.RoleWorker: // It masters nothing, so no replay waits for its fence.
@@ -67,13 +67,14 @@ func checkReplay(ctx context.Context, settings *config.Config) error {
 			return fmt.Errorf("after a restart, all of this node's clients might wait for the fence of node %d", node.Node)
 		case node != running:
 			peers = append(peers, view.Member{CapBytes: node.CapBytes, Rack: node.Rack, Site: node.Site})
+			clusterBytes += node.Load.UsedBytes - node.Load.SurplusBytes
 		}
 	}
 	if capBytes >= running.CapBytes {
 		return nil
 	}
 	self := view.Member{CapBytes: capBytes, Role: settings.Role, Rack: settings.Rack, Site: settings.Site}
-	return daemon.CheckReplayMemory(self, peers, workerCount, running.Engine.RequesterBytes)
+	return daemon.CheckLoweredCap(self, peers, workerCount, running.Engine.RequesterBytes, clusterBytes)
 }
 
 func isAddressInUse(ctx context.Context, address string) bool {

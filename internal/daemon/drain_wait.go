@@ -71,6 +71,10 @@ func (r *drainer) describeWaits() (waits []string) {
 		return slices.Compact(waits)
 	case statistics.PendingRequests > 0:
 		return []string{fmt.Sprintf("%d lock requests of the node's clients", statistics.PendingRequests)}
+	case !d.view.FindNode(d.getNode()).Draining:
+		return []string{"the coordinator, which admits a drain once the other servers have the memory; `loftlock status` shows the shortfall"}
+	case statistics.MasteredGroups == 0 && d.engine.CountReservations() > 0:
+		return []string{fmt.Sprintf("a server with room to take over its reservations for %d large groups", d.engine.CountReservations())}
 	}
 	return []string{fmt.Sprintf("the handover of %d groups", statistics.MasteredGroups)}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 )
 
-// A successor whose memory_cap could not hold the replay keeps its predecessor's cap, as a reload does.
+// A successor whose memory_cap could not hold the replay, or its share of the groups, keeps its predecessor's cap, as a reload does.
 
 const (
 	memoryRecordSuffix = ".memory"
@@ -18,10 +18,12 @@ const (
 	memoryChangeDivisor = 16
 )
 
-// memoryRecord has the arguments of CheckReplayMemory. Later releases decode it with encoding/json.
+// memoryRecord has the arguments of CheckLoweredCap. Later releases decode it with encoding/json.
 type memoryRecord struct {
 	Incarnation              uint64
 	CapBytes, RequesterBytes int64
+	// ClusterBytes is the usage of all servers.
+	ClusterBytes int64 `json:",omitempty"`
 	// PeerCaps describes the other servers. So do PeerRacks and PeerSites, unless they are empty.
 	PeerCaps             []int64
 	PeerRacks, PeerSites []string `json:",omitempty"`
@@ -63,9 +65,11 @@ func (d *Daemon) recordMemoryUsage(isFinal bool) {
 		next.setPeers(d.view, d.getNode())
 		last.epoch, hasOtherPeers = next.epoch, !slices.Equal(next.listPeers(), last.listPeers())
 	}
+	next.ClusterBytes = d.engine.GetClusterUsedBytes()
 	changeBytes := max(next.RequesterBytes-last.RequesterBytes, last.RequesterBytes-next.RequesterBytes)
+	clusterChangeBytes := max(next.ClusterBytes-last.ClusterBytes, last.ClusterBytes-next.ClusterBytes)
 	if isFinal || hasOtherPeers || next.CapBytes != last.CapBytes || next.WorkerCapacity != last.WorkerCapacity ||
-		changeBytes > last.RequesterBytes/memoryChangeDivisor {
+		changeBytes > last.RequesterBytes/memoryChangeDivisor || clusterChangeBytes > max(last.ClusterBytes, next.CapBytes/memoryChangeDivisor)/memoryChangeDivisor {
 		*last = next
 		content, _ := json.Marshal(next) // Integers and strings cannot fail.
 		d.publishFile(&d.memoryFile, memoryRecordSuffix, content)
@@ -77,14 +81,29 @@ func (d *Daemon) keepCapForReplay() {
 	var previous memoryRecord
 	content, _ := os.ReadFile(d.config.Socket.Path + memoryRecordSuffix) // Without it, the configured cap applies.
 	capBytes := d.capBytes.Load()
-	if json.Unmarshal(content, &previous) != nil || capBytes >= previous.CapBytes || !d.expectsResumptions() ||
+	if json.Unmarshal(content, &previous) != nil || capBytes >= previous.CapBytes ||
 		!slices.Contains(d.registry.ListReplaceableIncarnations(), previous.Incarnation) {
 		return
 	}
+	if !d.expectsResumptions() {
+		previous.RequesterBytes = 0
+	}
 	self := view.Member{CapBytes: capBytes, Role: d.config.Role, Rack: d.config.Rack, Site: d.config.Site}
-	if err := CheckReplayMemory(self, previous.listPeers(), previous.WorkerCapacity, previous.RequesterBytes); err != nil {
+	if err := CheckLoweredCap(self, previous.listPeers(), previous.WorkerCapacity, previous.RequesterBytes, previous.ClusterBytes); err != nil {
 		d.logger.Error("keeping the previous daemon's memory_cap, because the configured one would lose the clients' locks",
 			"memory_cap", bytesize.Size(previous.CapBytes).String(), "error", err)
 		d.setMemoryCap(previous.CapBytes)
 	}
+}
+
+// CheckLoweredCap is CheckReplayMemory, and for a server also requires that all servers can keep using clusterBytes.
+func CheckLoweredCap(self view.Member, peers []view.Member, workerCount int, requesterBytes, clusterBytes int64) error {
+	if err := CheckReplayMemory(self, peers, workerCount, requesterBytes); err != nil || self.IsWorker() {
+		return err
+	}
+	servers := append(slices.Clone(peers), self)
+	for index := range servers {
+		servers[index].ID = view.MemberID(index + 1) // Failure domains are named by IDs.
+	}
+	return placement.CheckCapacity(servers, workerCount, clusterBytes)
 }

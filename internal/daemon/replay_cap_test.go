@@ -29,3 +29,12 @@ func TestReplayMemoryDependsOnTheRole(t *testing.T) {
 		}
 	}
 }
+
+func TestLoweredCapMustHoldTheServersUsage(t *testing.T) {
+	peers := []view.Member{{CapBytes: 32 << 20}, {CapBytes: 32 << 20}}
+	for clusterBytes, isAccepted := range map[int64]bool{20 << 20: true, 40 << 20: false} {
+		if err := CheckLoweredCap(view.Member{CapBytes: 8 << 20}, peers, 1, 0, clusterBytes); (err == nil) != isAccepted {
+			t.Errorf("with %d bytes in use, CheckLoweredCap = %v", clusterBytes, err)
+		}
+	}
+}

@@ -32,3 +32,31 @@ func TestDrainUsesTheReserveOnlyIfNoTargetHasRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainOfAStandbyWaitsForAnother(t *testing.T) {
+	c, standbyIndex := newFullClusterWithLargeGroup(t, 7)
+	standby, spareIndex := c.engines[standbyIndex], 6
+	if standbyIndex == spareIndex {
+		spareIndex--
+	}
+	c.setDraining(standbyIndex, true)
+	if c.runFor(5 * time.Second); standby.node.Cells.CountReserved() < c.engines[3].node.Memory.MasteredCells {
+		t.Fatal("the draining standby has lost its reservation, although no other node has room")
+	}
+	if count := standby.CountReservations(); count != 1 || standby.IsDrained() {
+		t.Fatalf("the standby has %d reservations, and IsDrained is %t", count, standby.IsDrained())
+	}
+	c.engines[spareIndex].SetExternalBytes(0)
+	if c.runFor(5 * time.Second); standby.CountReservations() != 0 || c.engines[spareIndex].CountReservations() != 1 {
+		t.Error("the reservation has not moved to the node with room")
+	}
+}
+
+func TestDrainOfTheOnlyPossibleStandbyEnds(t *testing.T) {
+	c := newTestCluster(t, 2, 1<<20, firstNodeMasters)
+	c.lockManyRanges()
+	c.setDraining(1, true)
+	if c.runFor(time.Second); !c.engines[1].IsDrained() {
+		t.Error("the drain waits for a standby that cannot exist")
+	}
+}

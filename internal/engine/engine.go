@@ -189,9 +189,19 @@ func (e *Engine) SetCapBytes(capBytes int64) error {
 		return fmt.Errorf("a memory cap of %d bytes is too low for the %d bytes in use and the peak of %d",
 			capBytes, memory.GetUsedBytes(), memory.PeakBytes)
 	}
+	if capBytes < memory.CapBytes && !e.node.IsWorker {
+		servers := slices.Clone(e.node.View.Members)
+		servers[slices.IndexFunc(servers, func(server view.Member) bool { return server.ID == e.node.Self })].CapBytes = capBytes
+		if err := placement.CheckCapacity(servers, e.node.View.Workers.Len(), e.GetClusterUsedBytes()); err != nil {
+			return err
+		}
+	}
 	e.node.SetCapBytes(capBytes)
 	return nil
 }
+
+// GetClusterUsedBytes returns the servers' usage in the last summary.
+func (e *Engine) GetClusterUsedBytes() int64 { return e.node.Loads.GetUsedBytes() }
 
 // CountStalledDumps returns the number of calls of DumpLocks and DumpRanges that wait for another node and use no memory.
 func (e *Engine) CountStalledDumps() int { return e.queries.CountStalledDumps() }
@@ -222,8 +232,11 @@ func (e *Engine) PollHandover() bool { return e.rebalancer.PollHandover() }
 func (e *Engine) SetPeersConnected(areConnected bool) { e.rebalancer.ArePeersConnected = areConnected }
 
 // IsDrained reports whether the node is draining, its clients have no lock and every release
-// is confirmed, and it has no group left to hand over.
+// is confirmed, and it has no group or reservation left to hand over.
 func (e *Engine) IsDrained() bool {
 	return e.node.IsDraining && e.requester.Counters.ClientLocks == 0 &&
-		(e.master.Counters.GroupCount == 0 || !e.node.Loads.HasActiveMember())
+		(e.master.Counters.GroupCount == 0 && e.CountReservations() == 0 || !e.node.Loads.HasActiveMember())
 }
+
+// CountReservations returns the number of large groups for which the node is a standby.
+func (e *Engine) CountReservations() int { return e.master.CountReservations() }

@@ -35,7 +35,7 @@ func (c *testCluster) sumLoad() (load view.ClusterLoad) {
 		if !member.Draining {
 			load.CapBytes += member.CapBytes
 		}
-		load.UsedBytes += report.UsedBytes
+		load.UsedBytes += report.CountEffectiveBytes()
 		load.MasteredBytes += report.MasteredBytes
 	}
 	return load

@@ -12,6 +12,7 @@ func (e *Engine) GetLoadReport() view.LoadReport {
 	host := e.node
 	report := view.LoadReport{
 		UsedBytes:         host.Memory.GetUsedBytes(),
+		SurplusBytes:      min(host.GetUsedSurplus(), host.Memory.GetUsedBytes()),
 		PeakBytes:         host.Memory.PeakBytes,
 		MasteredBytes:     store.ToBytes(host.Memory.MasteredCells),
 		MasteredResources: int64(e.master.Table.CountResources()),

@@ -43,8 +43,14 @@ func TestDrainWaitsUntilTheOtherServersHaveTheMemory(t *testing.T) {
 		}
 		s.step(s.hosts[waiting[0].Node-1].process, (*Machine).ForceDrain)
 		s.step(s.hosts[waiting[1].Node-1].process, (*Machine).Stop)
-		s.requireDrainingCount(6)
+		s.requireDrainingCount(5) // Ten servers would use 77%, so one of the first four returns to service.
+		for _, node := range waiting[:2] {
+			if !s.checks.latest.FindNode(node.Node).Draining {
+				s.failf("the forced drain of node %d waits", node.Node)
+			}
+		}
 		s.reportUsage(25)
+		s.runFor(6 * time.Second)
 		s.requireDrainingCount(8)
 	})
 }

@@ -77,6 +77,7 @@ type coordinator struct {
 	updates   updateSource
 	// shardless lists the members whose shards this coordinator has moved away for memory.
 	shardless []view.MemberID
+	capacity  capacityState
 	workers   workerPlanner
 	numbers   numberPool
 	// jobReporters has the other members whose last renewal lists a running fence program.
@@ -104,8 +105,9 @@ type session struct {
 	callTime time.Duration
 	// leaveTime is when the member first asked to leave.
 	leaveTime time.Duration
-	// drainWaitCondition is the last result of findDrainWaitCondition.
+	// drainWaitCondition is the last result of findDrainWaitCondition. It stays until drainRetryTime.
 	drainWaitCondition string
+	drainRetryTime     time.Duration
 
 	// addressOwner is the later incarnation that a dial of the member's address has last reached, or zero.
 	// The member's agent waits until proofDeadline for that.
@@ -427,7 +429,7 @@ func (c *coordinator) sumLoad() view.ClusterLoad {
 		member := &c.getState().Members[index]
 		if s := c.sessions[member.ID]; s.renewal != nil && s.deathCause == "" {
 			load.MemberCount++
-			load.UsedBytes += s.renewal.Report.UsedBytes
+			load.UsedBytes += s.renewal.Report.CountEffectiveBytes()
 			load.MasteredBytes += s.renewal.Report.MasteredBytes
 			load.MasterRate += s.renewal.Report.MasterRate
 			if member.Site != "" {

@@ -202,12 +202,16 @@ func (d *draft) assignShards() (shards []view.Shard, backups []view.Replicas) {
 	var dead []view.MemberID
 	var demotedIDs []view.MemberID
 	var replaying []int
+	maxCapBytes := d.computeReserve().MaxEffectiveCap
 	for index := range d.Members {
 		member := &d.Members[index]
 		if member.Stage != replicated.StageAlive {
 			dead = append(dead, member.ID)
 		}
 		members[index] = member.Member
+		if members[index].CapBytes = min(member.CapBytes, maxCapBytes); d.ignoresSites {
+			members[index].Site = ""
+		}
 		members[index].Draining = member.Draining || isUnsuitable(member) && hasStableOwner
 		if member.HasPredecessor() && member.JoinVersion == d.Version {
 			inheritShards(previous, &member.Predecessor.Member, d.Epoch)

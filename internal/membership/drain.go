@@ -14,9 +14,10 @@ func (m *Machine) ForceDrain() {
 	}
 }
 
-// CancelDrain undoes Drain. It has no effect after Leave.
+// CancelDrain undoes Drain and Stop. It has no effect after Leave.
 func (m *Machine) CancelDrain() {
 	m.member.isDraining, m.member.offersVote, m.member.isDrainForced = m.member.isLeaving, false, false
+	m.shutdown.keepsVote = m.shutdown.keepsVote && m.member.isLeaving
 	m.member.sendNow()
 }
 

@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
-	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
@@ -111,35 +108,6 @@ func (c *coordinator) findJoinWaitCondition(s *replicated.State, node uint32) st
 		return cmp.Or(c.findCapWaitCondition(s, node), c.findWitnessWaitCondition(node))
 	}
 	return cmp.Or(c.findCapWaitCondition(s, node), c.findRejoinWaitCondition(join), c.findWitnessWaitCondition(node))
-}
-
-// findCapWaitCondition names a node whose cap would not hold its links once node has joined s, or returns "".
-// A server has links to all members, and a worker only to the servers.
-func (c *coordinator) findCapWaitCondition(s *replicated.State, node uint32) string {
-	describeDeficit := func(node uint32, capBytes, minBytes int64, memberCount int) string {
-		if capBytes < minBytes {
-			return fmt.Sprintf("a cluster of %d members needs a memory_cap of at least %v, and node %d has %v",
-				memberCount, bytesize.Size(minBytes), node, bytesize.Size(capBytes))
-		}
-		return ""
-	}
-	smallestNode, smallestBytes := node, c.joins[node].Join.CapBytes
-	if c.joins[node].Role == view.RoleWorker {
-		if deficit := describeDeficit(node, smallestBytes, placement.ComputeMinWorkerCap(len(s.Members)+1), len(s.Members)+1); deficit != "" {
-			return deficit
-		}
-		smallestBytes = math.MaxInt64
-	}
-	for index := range s.Members {
-		if member := &s.Members[index]; member.CapBytes < smallestBytes {
-			smallestNode, smallestBytes = member.Node, member.CapBytes
-		}
-	}
-	memberCount := s.CountMembers()
-	if s.FindNode(node) == nil { // A successor takes over the links of its predecessor.
-		memberCount++
-	}
-	return describeDeficit(smallestNode, smallestBytes, placement.ComputeMinCap(memberCount), memberCount)
 }
 
 func (c *coordinator) isExpired(join *pendingJoin) bool {

@@ -17,6 +17,8 @@ type draft struct {
 	departed []replicated.Departure
 	// shardless lists the members that decline shards.
 	shardless []view.MemberID
+	// ignoresSites is set if the servers of all sites get shards.
+	ignoresSites bool
 	// minEpoch is above every epoch that the draft's joiners have saved, or that the disk may have lost.
 	minEpoch uint32
 }
@@ -76,6 +78,7 @@ func (c *coordinator) proposeNextChange() {
 	c.monitorSuspendedMembers()
 	c.detectFailures()
 	c.updateRecovery()
+	c.updateReportCompleteness()
 	if mayChangeView {
 		c.planRemovals(d, current.Members)
 		c.planDrains(d)
@@ -89,6 +92,7 @@ func (c *coordinator) proposeNextChange() {
 			c.planDemotion(d)
 		}
 		c.planShardlessMembers(d)
+		c.planShardSites(d)
 	}
 	c.planShutdown(d)
 	c.planVoters(d)

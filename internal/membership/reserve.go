@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
@@ -32,19 +31,11 @@ func (c *coordinator) planReserve(d *draft) {
 		c.isRecovering || d.changesMembers(c.getState()) || !c.canCommitOptionalChange(d) {
 		return
 	}
-	if c.sumLoad().UsedBytes <= sumAdmissionBytes(replicated.ListViewMembers(d.Members))/100*restoredFillPercent {
+	if c.sumLoad().UsedBytes <= placement.SumAdmissionBytes(replicated.ListViewMembers(d.Members), len(d.Workers))/100*restoredFillPercent {
 		d.LostCapBytes, c.needsEpoch = 0, true
 	}
 }
 
-// sumAdmissionBytes returns the sum of the admission watermarks of servers, with a whole reserve.
-func sumAdmissionBytes(servers []view.Member) (totalBytes int64) {
-	byCap := map[int64]int64{}
-	for _, server := range servers {
-		if byCap[server.CapBytes] == 0 {
-			byCap[server.CapBytes] = placement.ComputeWatermarks(server.CapBytes, servers).Admission
-		}
-		totalBytes += byCap[server.CapBytes]
-	}
-	return totalBytes
+func (d *draft) computeReserve() *placement.Reserve {
+	return placement.ComputeReserve(replicated.ListViewMembers(d.Members), len(d.Workers), d.LostCapBytes)
 }

@@ -10,6 +10,8 @@ type LoadReport struct {
 	MasteredBytes     int64 `json:"mastered_bytes"`
 	MasteredResources int64 `json:"mastered_resources"`
 	HeldLocks         int64 `json:"held_locks"`
+	// SurplusBytes is the part of UsedBytes that is beyond the node's effective cap, and that no other node would have to hold.
+	SurplusBytes int64 `json:"surplus_bytes,omitempty"`
 	// ClientRate and MasterRate are the operations per second that the node
 	// receives from its clients and serves as a master.
 	ClientRate int64 `json:"client_rate"`
@@ -52,3 +54,6 @@ type ClusterLoad struct {
 	// Samples holds the reports of a few random members.
 	Samples []LoadSample
 }
+
+// CountEffectiveBytes returns the usage that counts against the node's effective cap.
+func (r *LoadReport) CountEffectiveBytes() int64 { return r.UsedBytes - r.SurplusBytes }

@@ -30,7 +30,7 @@ func (d *Directory) countAssignment(groupCell arena.Cell, change int) {
 // hasAssignmentCapacity reports whether the assigned groups fill less than windowCount windows. Even if one node
 // uses the groups of every directory, the requests of one window each stay under about 1% of its cap.
 func (d *Directory) hasAssignmentCapacity(windowCount int) bool {
-	shareBytes := int64(windowCount) * d.Memory.Group / int64(len(d.View.Members))
+	shareBytes := int64(windowCount) * d.Memory.MinGroup / int64(len(d.View.Members))
 	return d.stateCounts[entryAssigned] < windowCount*maxAssignedGroups &&
 		int64(d.assignedRequestBytes) <= shareBytes/4 &&
 		store.ToBytes(d.assignedCells) <= reservationsPerGroupLimit*shareBytes

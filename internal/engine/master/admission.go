@@ -87,3 +87,6 @@ func (m *Master) updateStandby(cell arena.Cell, groupCopy *Copy) {
 		m.largeGroups.SetSize(cell, m.Groups.Get(groupCopy.Group).Hash, int(groupCopy.CellCount))
 	}
 }
+
+// CountReservations returns the number of large groups for which the node is a standby.
+func (m *Master) CountReservations() int { return m.reservations.CountReservations() }

@@ -122,7 +122,7 @@ func (d *Delegator) recordUse(cell arena.Cell, groupCopy *Copy, owner view.Membe
 
 // hasSpeculativeMemory reports whether the terms may take resources that are not popular.
 func (d *Delegator) hasSpeculativeMemory() bool {
-	return store.ToBytes(d.heapCells) < d.CapBytes/capPerSpeculativeBytes
+	return store.ToBytes(d.heapCells) < d.Memory.EffectiveCap/capPerSpeculativeBytes
 }
 
 // selectAffordableKinds counts a read, and returns those of kinds that are worth a delegation. kinds has a bit for each kind of file.
@@ -144,7 +144,7 @@ func (d *Delegator) canDelegate(cell arena.Cell, groupCopy *Copy) bool {
 		return false
 	}
 	return !d.Memory.IsUnderPressure() && !d.IsDraining && d.hasDelegationCapacity(groupCopy) && !d.copies.IsPartial(cell) &&
-		store.ToBytes(d.heapCells) < d.CapBytes/capPerTermBytes
+		store.ToBytes(d.heapCells) < d.Memory.EffectiveCap/capPerTermBytes
 }
 
 func (d *Delegator) isWrittenOften(groupCopy *Copy) bool {

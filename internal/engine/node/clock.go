@@ -70,7 +70,7 @@ func (h *networkHost) CanReceive(clock uint64, workerVersion uint32) bool {
 }
 
 func (h *networkHost) GetLoad() peer.Load {
-	metrics := (*Node)(h).GetLoadMetrics()
+	metrics := (*Node)(h).GetReportedMetrics()
 	return peer.Load{
 		UsedKiB:        uint32(metrics.UsedBytes >> 10),
 		MasteredKiB:    uint32(metrics.MasteredBytes >> 10),

@@ -45,8 +45,8 @@ func (c *IdleCache) Add(cell arena.Cell, cellCount int) {
 // MustShrink reports whether the cache must evict a record even if that has been used recently.
 func (c *IdleCache) MustShrink() bool {
 	memory, bytes := &c.node.Memory, store.ToBytes(c.cellCount)
-	return bytes > memory.CapBytes/capPerIdleCache || bytes > 0 && c.node.IsDraining ||
-		bytes > memory.CapBytes/capPerPressuredIdleCache && memory.IsUnderPressure()
+	return bytes > memory.EffectiveCap/capPerIdleCache || bytes > 0 && c.node.IsDraining ||
+		bytes > memory.EffectiveCap/capPerPressuredIdleCache && memory.IsUnderPressure()
 }
 
 // CanEvict reports whether Evict has work.

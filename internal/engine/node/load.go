@@ -60,8 +60,10 @@ func (n *Node) GetLoadMetrics() placement.LoadMetrics {
 	}
 }
 
-// GetMeanUsedBytes returns the usage of an average node with this node's cap.
-func (n *Node) GetMeanUsedBytes() int64 { return int64(n.Loads.GetMeanUsage() * float64(n.CapBytes)) }
+// GetMeanUsedBytes returns the usage of an average node with this node's effective cap and used surplus.
+func (n *Node) GetMeanUsedBytes() int64 {
+	return int64(n.Loads.GetMeanUsage()*float64(n.Memory.EffectiveCap)) + n.surplus.usedBytes
+}
 
 // UpdateShardAcceptance has the node decline shards once its clients' locks and its directory entries, which no
 // migration moves, pass the shed watermark. Otherwise it would refuse the new groups of all other nodes.
@@ -80,22 +82,24 @@ func (n *Node) UpdateShardAcceptance() {
 // GetFairShare returns the node's mastered bytes in a balanced cluster.
 func (n *Node) GetFairShare() int64 {
 	if n.IsRemote {
-		return n.Loads.GetRemoteShare(n.CapBytes)
+		return n.Loads.GetRemoteShare(n.Memory.EffectiveCap)
 	}
-	return n.Loads.GetFairShare(n.CapBytes)
+	return n.Loads.GetFairShare(n.Memory.EffectiveCap)
 }
 
 // Describe returns the node as package placement sees it.
 func (n *Node) Describe() placement.Node {
+	watermarks := n.surplus.watermarks
+	watermarks.Rebuild -= n.surplus.usedBytes
 	return placement.Node{
-		LoadMetrics:   n.GetLoadMetrics(),
-		CapBytes:      n.CapBytes,
-		Watermarks:    n.Memory.Watermarks,
+		LoadMetrics:   n.GetReportedMetrics(),
+		CapBytes:      n.Memory.EffectiveCap,
+		Watermarks:    watermarks,
 		IsDraining:    n.IsDraining,
 		IsRemote:      n.IsRemote,
 		FairShare:     n.GetFairShare(),
 		MeanRate:      n.Loads.GetMeanRate(),
-		MeanUsedBytes: n.GetMeanUsedBytes(),
+		MeanUsedBytes: n.GetMeanUsedBytes() - n.surplus.usedBytes,
 	}
 }
 

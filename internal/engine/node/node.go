@@ -61,8 +61,11 @@ const SpareCells = 128
 // Node is one incarnation of one node.
 type Node struct {
 	Config
-	View    *view.View
+	View *view.View
+	// Reserve is that of View.
+	Reserve *placement.Reserve
 	reserve reserveState
+	surplus surplusState
 	clock   clockRange
 	// IsWorker and IsDraining describe the node's own member in View.
 	IsWorker, IsDraining bool
@@ -144,8 +147,7 @@ func (n *Node) SetView(next *view.View) (hasRemoved bool) {
 	}
 	servers := n.setView(next)
 	n.setDomain()
-	n.SetCapBytes(n.CapBytes)
-	n.resetReserve()
+	n.updateWatermarks()
 	return servers.HasRemoved
 }
 
@@ -153,9 +155,15 @@ func (n *Node) SetView(next *view.View) (hasRemoved bool) {
 func (n *Node) SetWorkers(next *view.View) {
 	previousCapacity := n.Network.GetWorkerCapacity()
 	if n.setView(next); n.Network.GetWorkerCapacity() != previousCapacity {
-		n.SetCapBytes(n.CapBytes)
-		n.resetReserve()
+		n.updateWatermarks()
 	}
+}
+
+func (n *Node) updateWatermarks() {
+	n.Reserve = placement.ComputeReserve(n.View.Members, n.Network.GetWorkerCapacity(), n.View.LostCapBytes)
+	n.Loads.SetServers(n.View.Members, n.Reserve)
+	n.SetCapBytes(n.CapBytes)
+	n.resetReserve()
 }
 
 func (n *Node) setView(next *view.View) (servers network.Changes) {
@@ -174,6 +182,8 @@ func (n *Node) setView(next *view.View) (servers network.Changes) {
 func (n *Node) SetCapBytes(capBytes int64) {
 	n.CapBytes, n.Memory.CapBytes = capBytes, capBytes
 	n.Memory.Watermarks = n.ComputeWatermarks(capBytes)
+	n.surplus = surplusState{watermarks: n.Memory.Watermarks}
+	n.updateSurplus()
 	n.Cells.Grow(n.computeCapacity())
 }
 
@@ -182,7 +192,7 @@ func (n *Node) ComputeWatermarks(capBytes int64) placement.Watermarks {
 	if n.IsWorker {
 		return placement.ComputeWorkerWatermarks(capBytes, n.View.Members)
 	}
-	return placement.ComputeServerWatermarks(capBytes, n.View.Members, n.Network.GetWorkerCapacity(), n.View.LostCapBytes)
+	return n.Reserve.ComputeWatermarks(capBytes)
 }
 
 // CountRequesters returns a bound on the number of servers and workers.

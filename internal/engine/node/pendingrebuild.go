@@ -40,7 +40,7 @@ func (n *Node) followAbsentServers() {
 	if absentCapBytes > state.absentCapBytes || state.hasDemotedServer {
 		state.expectedAt = n.Now
 	}
-	state.absentCapBytes, state.admissionFraction = absentCapBytes, float64(n.Memory.Admission)/float64(n.CapBytes)
+	state.absentCapBytes, state.admissionFraction = absentCapBytes, float64(n.surplus.watermarks.Admission)/float64(n.CapBytes)
 	state.hasDemotedServer = slices.ContainsFunc(n.View.Members, isDemotedInRack)
 	n.updateClusterExcess()
 }
@@ -56,7 +56,7 @@ func (n *Node) RecordRebuild(bytes int64) {
 // countPendingRebuildBytes returns the memory below the admission watermark that new locks must leave free.
 func (n *Node) countPendingRebuildBytes() int64 {
 	if fraction := n.reserve.pending.limitFraction; fraction != 0 {
-		return max(n.Memory.Admission-int64(fraction*float64(n.CapBytes)), 0)
+		return max(n.surplus.watermarks.Admission-int64(fraction*float64(n.CapBytes)), 0)
 	}
 	return 0
 }

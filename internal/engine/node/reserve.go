@@ -35,8 +35,6 @@ type excess struct {
 
 type reserveState struct {
 	excesses map[view.MemberID]excess
-	// admissionByCap caches the admission watermarks of the view.
-	admissionByCap map[int64]int64
 	// announced is the node's own last announcement.
 	announced excess
 	start     startState
@@ -64,10 +62,8 @@ func (n *Node) SetPeerUsage(id view.MemberID, usedBytes int64) {
 	if member == nil {
 		return
 	}
-	if _, isCached := state.admissionByCap[member.CapBytes]; !isCached {
-		state.admissionByCap[member.CapBytes] = n.ComputeWatermarks(member.CapBytes).Admission
-	}
-	if bytes := computeExcess(usedBytes, state.admissionByCap[member.CapBytes], member.CapBytes); bytes > 0 || state.excesses[id].bytes > 0 {
+	capBytes := min(member.CapBytes, n.Reserve.MaxEffectiveCap)
+	if bytes := computeExcess(usedBytes, n.Reserve.ComputeAdmission(capBytes), capBytes); bytes > 0 || state.excesses[id].bytes > 0 {
 		state.excesses[id] = excess{bytes, n.Now}
 		n.updateClusterExcess()
 	}
@@ -75,11 +71,12 @@ func (n *Node) SetPeerUsage(id view.MemberID, usedBytes int64) {
 
 // SetClusterLoad records the coordinator's summary.
 func (n *Node) SetClusterLoad(load view.ClusterLoad) {
-	if start, otherCapBytes := &n.reserve.start, load.CapBytes-n.CapBytes; !start.hasSummary && otherCapBytes > 0 {
+	capBytes := n.Memory.EffectiveCap
+	if start, otherCapBytes := &n.reserve.start, n.Loads.LimitTotalCap(load.CapBytes)-capBytes; !start.hasSummary && otherCapBytes > 0 {
 		// A summary may lack the node's own cap. otherCapBytes is then a difference of caps, which can be near zero.
 		smallest := slices.MinFunc(n.View.Members, func(a, b view.Member) int { return cmp.Compare(a.CapBytes, b.CapBytes) })
-		usedFraction := float64(load.UsedBytes-n.Memory.GetUsedBytes()) / float64(max(otherCapBytes, smallest.CapBytes))
-		start.expectedBytes, start.hasSummary = int64(usedFraction*float64(n.CapBytes)), true
+		usedFraction := float64(load.UsedBytes-n.Memory.GetUsedBytes()+n.surplus.usedBytes) / float64(max(otherCapBytes, smallest.CapBytes))
+		start.expectedBytes, start.hasSummary = int64(usedFraction*float64(capBytes)), true
 		n.updateClusterExcess()
 	}
 }
@@ -91,22 +88,22 @@ func (n *Node) resetReserve() {
 		state.excesses = make(map[view.MemberID]excess)
 		state.start = startState{isReplaying: n.FindPredecessor(n.Self) != 0, replayedAt: n.Now, recoveringAt: n.Now, hasEnded: n.View.Epoch == 1 || n.IsWorker}
 	}
-	state.admissionByCap = make(map[int64]int64)
 	state.announced.reportedAt = n.Now - announcementInterval
 	n.followAbsentServers()
 }
 
 // CheckExcess follows each step, and announces an excess that has grown or ended.
 func (n *Node) CheckExcess() {
+	n.updateSurplus()
 	isAbove, announcedBytes := n.Memory.GetUsedBytes() > n.Memory.Admission, n.reserve.announced.bytes
-	if isAbove && n.computeOwnExcess() > announcedBytes+n.CapBytes/capPerStep || !isAbove && announcedBytes > 0 && n.computeOwnExcess() == 0 {
+	if isAbove && n.computeOwnExcess() > announcedBytes+n.Memory.EffectiveCap/capPerStep || !isAbove && announcedBytes > 0 && n.computeOwnExcess() == 0 {
 		n.announceExcess()
 	}
 }
 
 // computeOwnExcess leaves out the links' buffers, so that no announcement causes another.
 func (n *Node) computeOwnExcess() int64 {
-	return computeExcess(n.GetLoadMetrics().UsedBytes-int64(*n.Memory.HeapBytes), n.Memory.Admission, n.CapBytes)
+	return computeExcess(n.GetLoadMetrics().UsedBytes-int64(*n.Memory.HeapBytes), n.Memory.Admission, n.Memory.EffectiveCap)
 }
 
 func (n *Node) announceExcess() {
@@ -126,12 +123,12 @@ func (n *Node) announceExcess() {
 func (n *Node) UpdateReserve(isRecovering bool) {
 	state, start := &n.reserve, &n.reserve.start
 	bytes, last := n.computeOwnExcess(), state.announced
-	if bytes == 0 && last.bytes > 0 || bytes < last.bytes-n.CapBytes/capPerStep || bytes > 0 && n.Now-last.reportedAt >= announcementInterval {
+	if bytes == 0 && last.bytes > 0 || bytes < last.bytes-n.Memory.EffectiveCap/capPerStep || bytes > 0 && n.Now-last.reportedAt >= announcementInterval {
 		n.announceExcess()
 	}
 	if start.isReplaying {
 		start.isReplaying = n.FindPredecessor(n.Self) != 0
-		start.fixedBytes, start.replayedAt = n.Memory.GetUsedBytes()-store.ToBytes(n.Memory.MasteredCells), n.Now
+		start.fixedBytes, start.replayedAt = n.Memory.GetUsedBytes()-n.surplus.usedBytes-store.ToBytes(n.Memory.MasteredCells), n.Now
 	}
 	if isRecovering {
 		start.recoveringAt = n.Now

@@ -21,11 +21,14 @@ type LoadMetrics struct {
 
 // ToLoadMetrics extracts the LoadMetrics of report.
 func ToLoadMetrics(report view.LoadReport) LoadMetrics {
-	return LoadMetrics{report.UsedBytes, report.MasteredBytes, report.MasterRate}
+	return LoadMetrics{report.CountEffectiveBytes(), report.MasteredBytes, report.MasterRate}
 }
 
 type nodeLoad struct {
+	// member has its effective cap.
 	member view.Member
+	// Above fullBytes, the node takes no group that another node sheds.
+	fullBytes int64
 	// isReplaying marks a successor, whose free memory is that of the locks that are yet to be replayed.
 	isReplaying bool
 	// isRemote marks a member outside the primary site, if that has a server.
@@ -53,25 +56,40 @@ type Loads struct {
 	cluster view.ClusterLoad
 	// remoteCapBytes sums the caps of the remote members that are not draining.
 	remoteCapBytes int64
+	// maxTotalCapBytes bounds the summary's CapBytes, which does not sum effective caps.
+	maxTotalCapBytes int64
 }
 
 // NewLoads returns an empty table that draws its choices from random.
-func NewLoads(random *rand.Rand) *Loads { return &Loads{random: random} }
+func NewLoads(random *rand.Rand) *Loads {
+	return &Loads{random: random, maxTotalCapBytes: math.MaxInt64}
+}
 
 // SetMembers replaces the members and keeps what is known of those that remain.
 func (l *Loads) SetMembers(members []view.Member) {
+	l.SetServers(members, ComputeReserve(members, 0, 0))
+}
+
+// SetServers is SetMembers for members with a known reserve.
+func (l *Loads) SetServers(members []view.Member, reserve *Reserve) {
 	nodes, hasPrimaryServer := make([]nodeLoad, len(members)), view.HasPrimaryServer(members)
-	l.remoteCapBytes = 0
+	l.remoteCapBytes, l.maxTotalCapBytes = 0, 0
 	for index, member := range members {
 		if known := l.find(member.ID); known != nil {
 			nodes[index] = *known
 		}
+		if member.CapBytes = min(member.CapBytes, reserve.MaxEffectiveCap); !member.Draining && member.Successor == 0 {
+			l.maxTotalCapBytes += member.CapBytes
+		}
+		nodes[index].fullBytes = scale(reserve.ComputeAdmission(member.CapBytes), shedFraction*memoryAcceptFraction)
 		nodes[index].member, nodes[index].isReplaying = member, false
 		if nodes[index].isRemote = member.Site != "" && hasPrimaryServer; nodes[index].isRemote && !member.Draining {
 			l.remoteCapBytes += member.CapBytes
 		}
 	}
-	l.nodes = nodes
+	if l.nodes = nodes; reserve.MaxEffectiveCap == math.MaxInt64 {
+		l.maxTotalCapBytes = math.MaxInt64
+	}
 	for _, member := range members {
 		if successor := l.find(member.Successor); successor != nil {
 			successor.isReplaying = true
@@ -101,9 +119,12 @@ func (l *Loads) SetCluster(cluster view.ClusterLoad, now time.Duration) {
 	for _, sample := range cluster.Samples {
 		l.SetMetrics(sample.Member, ToLoadMetrics(sample.Report), now-sample.Age)
 	}
-	cluster.Samples = nil
+	cluster.Samples, cluster.CapBytes = nil, l.LimitTotalCap(cluster.CapBytes)
 	l.cluster = cluster
 }
+
+// LimitTotalCap converts a summary's CapBytes to effective caps.
+func (l *Loads) LimitTotalCap(capBytes int64) int64 { return min(capBytes, l.maxTotalCapBytes) }
 
 // AddBytes adjusts a member's metrics for bytes that were sent to it since its report.
 func (l *Loads) AddBytes(id view.MemberID, bytes int64) {
@@ -130,6 +151,9 @@ func (l *Loads) MarkFullFor(id view.MemberID, bytes int64, now, duration time.Du
 func (l *Loads) computeFraction(totalBytes int64) float64 {
 	return float64(totalBytes) / float64(max(l.cluster.CapBytes, 1))
 }
+
+// GetUsedBytes returns the cluster's used bytes.
+func (l *Loads) GetUsedBytes() int64 { return l.cluster.UsedBytes }
 
 // GetMeanUsage returns the cluster's used bytes as a fraction of its caps.
 func (l *Loads) GetMeanUsage() float64 { return l.computeFraction(l.cluster.UsedBytes) }
@@ -194,12 +218,12 @@ func (l *Loads) estimateScore(node *nodeLoad, goal Goal, now time.Duration) floa
 // ChooseTarget returns the better of two random members that may take a group
 // of the given size, or zero if there is none. It never returns excluded, and
 // returns a draining member only if all members drain and excluded is zero. It likewise avoids silent and replaying members.
-// It returns a remote member only if none of the primary site may take the group.
+// It returns a remote member only if none of the primary site has room for the group below its shed watermark.
 func (l *Loads) ChooseTarget(goal Goal, bytes int64, excluded view.MemberID, now time.Duration) view.MemberID {
 	const candidateCount = 2
 	var best *nodeLoad
 	for range candidateCount {
-		node := l.drawCandidate(bytes, excluded, now)
+		node := l.drawCandidate(goal, bytes, excluded, now)
 		if node == nil {
 			return 0
 		}
@@ -210,8 +234,8 @@ func (l *Loads) ChooseTarget(goal Goal, bytes int64, excluded view.MemberID, now
 	return best.member.ID
 }
 
-func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Duration) *nodeLoad {
-	var remote, replaying, silent, draining *nodeLoad
+func (l *Loads) drawCandidate(goal Goal, bytes int64, excluded view.MemberID, now time.Duration) *nodeLoad {
+	var remote, full, replaying, silent, draining *nodeLoad
 	areAllDraining := true
 	// A scan alone would favor the node that follows a run of full ones.
 	const randomProbeCount = 8
@@ -232,6 +256,8 @@ func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Dura
 			silent = node
 		case node.isReplaying:
 			replaying = node
+		case l.remoteCapBytes > 0 && goal != GoalHighMastery && node.reported.UsedBytes+node.sentBytes+bytes > node.fullBytes:
+			full = node
 		case node.isRemote:
 			remote = node
 		default:
@@ -239,8 +265,8 @@ func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Dura
 		}
 	}
 	switch {
-	case excluded != 0, remote != nil:
-		return remote
+	case excluded != 0, remote != nil, full != nil:
+		return cmp.Or(remote, full)
 	case areAllDraining:
 		return draining
 	}

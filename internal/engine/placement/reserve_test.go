@@ -3,7 +3,10 @@ package placement
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
+
+	"pgregory.net/rapid"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 )
@@ -73,6 +76,57 @@ func TestRemoteServerGetsGroupsOnlyByAffinityOrForMemory(t *testing.T) {
 	for trigger, expected := range map[Trigger]bool{TriggerAffinity: true, TriggerMemory: true, TriggerBalance: false, TriggerLoad: false} {
 		if isAccepted := remote.AcceptsMigration(trigger, 1, 1e9); isAccepted != expected {
 			t.Errorf("a remote server's acceptance of a move for %v is %t, expected %t", trigger, isAccepted, expected)
+		}
+	}
+}
+
+// Each server holds its admission watermark and fills its surplus.
+func TestReserveHoldsForEveryMixOfCaps(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		servers := make([]view.Member, rapid.IntRange(2, 24).Draw(t, "serverCount"))
+		rackCount := rapid.SampledFrom([]int{0, 0, 2, 3, 5}).Draw(t, "rackCount")
+		for index := range servers {
+			servers[index] = view.Member{ID: view.MemberID(index + 1), CapBytes: ComputeMinCap(len(servers)) << rapid.IntRange(0, 14).Draw(t, "shift")}
+			if rackCount > 0 {
+				servers[index].Rack = fmt.Sprint(index % rackCount)
+			}
+		}
+		marks := make([]Watermarks, len(servers))
+		for index, server := range servers {
+			marks[index] = ComputeWatermarks(server.CapBytes, servers)
+			if marks[index].Admission+marks[index].Surplus > marks[index].Rebuild {
+				t.Fatalf("the surplus of %d bytes passes the rebuild limit: %+v", server.CapBytes, marks[index])
+			}
+		}
+		checkLoss := func(isLost func(index int) bool) {
+			var freeBytes int64
+			for index, current := range marks {
+				if freeBytes -= current.Admission; !isLost(index) {
+					freeBytes += current.Rebuild - current.Surplus
+				}
+			}
+			if freeBytes < 0 {
+				t.Fatalf("the survivors lack %d bytes", -freeBytes)
+			}
+		}
+		for first := range servers {
+			checkLoss(func(index int) bool { return servers[index].SharesRack(&servers[first]) })
+			for second := range first * (marks[0].FailureCount - 1) {
+				checkLoss(func(index int) bool { return index == first || index == second })
+			}
+		}
+	})
+}
+
+func TestLargerCapsLowerNoWatermarkOfASmallServer(t *testing.T) {
+	for _, serverCount := range []int{2, 3, 8, 96} {
+		servers := buildMembers(slices.Repeat([]int64{testCapBytes}, serverCount)...)
+		expected := ComputeWatermarks(testCapBytes, servers)
+		for index := range servers[1:] {
+			servers[index].CapBytes *= 100
+			if marks := ComputeWatermarks(testCapBytes, servers); marks.Admission < expected.Admission-1000 {
+				t.Errorf("beside %d large servers of %d, a small one admits %d bytes, expected %d", index+1, serverCount, marks.Admission, expected.Admission)
+			}
 		}
 	}
 }

@@ -15,6 +15,7 @@ func ComputeWorkerCapacity(workerCount, previousCapacity int) int {
 // ComputeWorkerWatermarks returns the thresholds of a worker with capBytes. It has no reserve, since it rebuilds nothing.
 func ComputeWorkerWatermarks(capBytes int64, servers []view.Member) Watermarks {
 	marks := ComputeWatermarks(capBytes, servers)
+	marks.EffectiveCap, marks.Surplus = capBytes, 0
 	marks.setAdmission(min(scale(capBytes, maxAdmissionFraction), scale(marks.Records, 1-reserveMargin)))
 	return marks
 }

@@ -75,7 +75,7 @@ func (r *Rebalancer) handleLoad(sender view.MemberID, message peer.Load) {
 
 // RunHousekeeping renews the decisions that depend on the whole node.
 func (r *Rebalancer) RunHousekeeping() {
-	r.Placement.ReceiveMetrics(r.Self, r.GetLoadMetrics(), r.Now)
+	r.Placement.ReceiveMetrics(r.Self, r.GetReportedMetrics(), r.Now)
 	r.forecast.Update()
 	r.hotGroups.decayCounts(r.Now)
 	if self := r.Describe(); self.IsOverloaded() && r.isRemastering() {
@@ -99,7 +99,7 @@ func (r *Rebalancer) canMigrate(cell arena.Cell, groupCopy *master.Copy) bool {
 func (r *Rebalancer) hasMigrationCapacity() bool {
 	counters := &r.master.Counters
 	return counters.OutgoingCount < maxOutgoingCount &&
-		store.ToBytes(counters.OutgoingCells) < min(r.CapBytes/capPerOutgoingBytes, maxOutgoingBytes)
+		store.ToBytes(counters.OutgoingCells) < min(r.Memory.EffectiveCap/capPerOutgoingBytes, maxOutgoingBytes)
 }
 
 // offerGroup starts a migration to target, which may be zero, and reports whether it did.

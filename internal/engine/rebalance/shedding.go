@@ -114,7 +114,7 @@ func (r *Rebalancer) NeedsBackpressure() bool {
 
 // isCloseToRefusal reports whether less than percent of the cap is left before a large connection is refused.
 func (r *Rebalancer) isCloseToRefusal(percent int64) bool {
-	return !r.Memory.CanAllocate(0, r.Memory.Admission-r.Memory.GetHeadroom(math.MaxUint8)-r.CapBytes*percent/100)
+	return !r.Memory.CanAllocate(0, r.Memory.Admission-r.Memory.GetHeadroom(math.MaxUint8)-r.Memory.EffectiveCap*percent/100)
 }
 
 // CheckGrowth renews the decision to shed between two housekeepings, in which
@@ -122,7 +122,7 @@ func (r *Rebalancer) isCloseToRefusal(percent int64) bool {
 func (r *Rebalancer) CheckGrowth() {
 	shedding, usedBytes := &r.shedding, r.Memory.GetUsedBytes()
 	shedding.lowestBytes = min(shedding.lowestBytes, usedBytes)
-	if usedBytes > max(r.Memory.Shed, shedding.lowestBytes+r.CapBytes/capPerGrowthStep) && !r.isGrowthFromMigrations() {
+	if usedBytes > max(r.Memory.Shed, shedding.lowestBytes+r.Memory.EffectiveCap/capPerGrowthStep) && !r.isGrowthFromMigrations() {
 		r.updateShedding()
 		r.renewSearchBudget()
 	}

@@ -48,7 +48,6 @@ func (r *Recovery) ApplyView(next *view.View) {
 	r.master.Doubts.PrepareView(next)
 	r.requester.UnsentStores.PrepareView(next)
 	hasRemoved := r.SetView(next)
-	r.Loads.SetMembers(next.Members)
 	if r.ServiceEpoch != previousServiceEpoch && !r.IsWorker && !r.Network.IsDemoted(r.Self) {
 		for _, member := range next.Members {
 			r.Network.RequestAcknowledgement(member.ID) // its answer follows its news of takeovers

@@ -11,7 +11,9 @@ import (
 // A lock that a delegation or a carrier covers is unknown to its master. This file has what both need to register one.
 
 // countUnknownLockCapacity returns the number of locks that a group can take beyond those that its master has admitted.
-func (r *Requester) countUnknownLockCapacity() int { return int(r.Memory.Group / 2 / store.CellCost) }
+func (r *Requester) countUnknownLockCapacity() int {
+	return int(r.Memory.MinGroup / 2 / store.CellCost)
+}
 
 // startRegistration makes the next update of a delegated lock register it.
 func (r *Requester) startRegistration(groupCell arena.Cell, lock *lockRecord) {

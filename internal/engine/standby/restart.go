@@ -1,8 +1,6 @@
 package standby
 
 import (
-	"slices"
-
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
@@ -28,9 +26,11 @@ func requestProvisionalReservation(host *node.Node, exited view.MemberID, hash u
 
 // ApplyView replaces the standbys that have restarted, and asks a new member before other groups move there.
 func (s *Groups) ApplyView() {
-	for _, current := range s.groups {
-		if requestProvisionalReservation(s.Node, current.standby, current.hash, current.reservedCells) {
-			s.restartSearch(current)
+	for _, large := range s.groups {
+		for _, current := range large.records {
+			if requestProvisionalReservation(s.Node, current.standby, current.hash, current.reservedCells) {
+				s.restartSearch(current)
+			}
 		}
 	}
 	s.RunHousekeeping()
@@ -51,7 +51,7 @@ func (r *Reservations) reserveProvisionally() {
 	}
 	for _, request := range r.provisional {
 		cellCount := min(int(request.CellCount), int((r.Memory.Shed-r.GetLoadMetrics().UsedBytes)/store.CellCost))
-		if cellCount > 0 && !slices.ContainsFunc(r.held, func(held reservation) bool { return held.Hash == request.Hash }) {
+		if cellCount > 0 && len(r.byHash[request.Hash]) == 0 {
 			request.CellCount = uint32(cellCount)
 			r.addReservation(request, 0)
 		}

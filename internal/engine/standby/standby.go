@@ -24,6 +24,8 @@ const (
 	cellsPerGrowthCell = 4
 	// answerTimeout is how long a master waits for a node before it asks another.
 	answerTimeout = time.Second
+	// maxVisitCount bounds the groups that one housekeeping visits.
+	maxVisitCount = 256
 )
 
 // group is the master's record of one standby of a large group.
@@ -36,6 +38,8 @@ type group struct {
 	// standby, unless it is zero, has reserved reservedCells.
 	standby       view.MemberID
 	reservedCells int
+	// isStandbyDraining is set while the standby keeps its reservation only until another node has taken it over.
+	isStandbyDraining bool
 	// candidate, unless it is zero, was asked at askedAt, and declineCount nodes have declined before it.
 	candidate    view.MemberID
 	askedAt      time.Duration
@@ -44,61 +48,82 @@ type group struct {
 	pollBound view.MemberID
 }
 
-func (g *group) isTooSmall() bool {
-	return g.reservedCells < g.cellCount+g.cellCount/(2*cellsPerGrowthCell)
+func (g *group) needsReservation() bool {
+	return g.isStandbyDraining || g.reservedCells < g.cellCount+g.cellCount/(2*cellsPerGrowthCell)
 }
 
-// Groups finds standbys for the large groups of one master. A cap holds about twenty of them.
+// largeGroup holds the records of one group, which is at index in Groups.groups.
+type largeGroup struct {
+	records []*group
+	index   int
+}
+
+// Groups finds standbys for the large groups of one master. A cap holds about twenty of them, or
+// any number after the cluster has lost memory.
 type Groups struct {
 	*node.Node
-	groups []*group
+	groups  []*largeGroup
+	byCell  map[arena.Cell]*largeGroup
+	byToken map[uint32]*group
+	// nextIndex is the position in groups at which the next housekeeping starts.
+	nextIndex int
 }
 
 // NewGroups returns an empty set, and registers its message handler at host.
 func NewGroups(host *node.Node) *Groups {
-	s := &Groups{Node: host}
+	s := &Groups{Node: host, byCell: make(map[arena.Cell]*largeGroup), byToken: make(map[uint32]*group)}
 	peer.Handle(&host.Router, s.handleReserved)
 	return s
 }
 
-func (s *Groups) findIndex(cell arena.Cell) int {
-	return slices.IndexFunc(s.groups, func(candidate *group) bool { return candidate.cell == cell })
+func (s *Groups) getRecords(cell arena.Cell) []*group {
+	if large := s.byCell[cell]; large != nil {
+		return large.records
+	}
+	return nil
 }
 
 // SetSize records the size of the large group with the given hash, whose copy is in cell.
 func (s *Groups) SetSize(cell arena.Cell, hash uint32, cellCount int) {
-	recordCount := 0
-	for _, current := range s.groups {
-		if current.cell == cell {
-			recordCount++
-			current.cellCount = cellCount
-			s.continueSearch(current)
-		}
+	large := s.byCell[cell]
+	if large == nil {
+		large = &largeGroup{index: len(s.groups)}
+		s.groups, s.byCell[cell] = append(s.groups, large), large
 	}
-	for ; recordCount < max(s.Memory.FailureCount, 1); recordCount++ {
-		s.groups = append(s.groups, &group{cell: cell, hash: hash, token: s.AllocateToken(), cellCount: cellCount, isFirst: recordCount == 0})
-		s.continueSearch(s.groups[len(s.groups)-1])
+	for _, current := range large.records {
+		current.cellCount = cellCount
+		s.continueSearch(current)
+	}
+	for len(large.records) < max(s.Memory.FailureCount, 1) {
+		added := &group{cell: cell, hash: hash, token: s.AllocateToken(), cellCount: cellCount, isFirst: len(large.records) == 0}
+		large.records, s.byToken[added.token] = append(large.records, added), added
+		s.continueSearch(added)
 	}
 }
 
 // Remove ends the reservations of a group that is no longer large or no longer on this node.
 func (s *Groups) Remove(cell arena.Cell) {
-	for index := s.findIndex(cell); index >= 0; index = s.findIndex(cell) {
-		removed := s.groups[index]
-		s.cancelReservation(removed, removed.standby)
-		s.cancelReservation(removed, removed.candidate)
-		s.groups = slices.Delete(s.groups, index, index+1)
+	large := s.byCell[cell]
+	if large == nil {
+		return
 	}
+	for _, removed := range large.records {
+		s.endSearch(removed)
+	}
+	last := s.groups[len(s.groups)-1]
+	s.groups[large.index], last.index = last, large.index
+	s.groups = slices.Delete(s.groups, len(s.groups)-1, len(s.groups))
+	delete(s.byCell, cell)
 }
 
 // GetLimit reports whether too few nodes have room for a larger reservation for a group, and returns the size that
 // enough have reserved. A cluster that has shrunk may have more records of a group than it needs.
 func (s *Groups) GetLimit(cell arena.Cell) (reservedCells int, isLimited bool) {
 	limits := make([]int, 0, 2)
-	for _, current := range s.groups {
-		if current.cell == cell && current.declineCount >= placement.MaxCreateAttempts {
+	for _, current := range s.getRecords(cell) {
+		if current.declineCount >= placement.MaxCreateAttempts {
 			limits = append(limits, current.reservedCells)
-		} else if current.cell == cell {
+		} else {
 			limits = append(limits, math.MaxInt)
 		}
 	}
@@ -126,18 +151,22 @@ func (s *Groups) chooseCandidate(current *group, cellCount int) view.MemberID {
 func (s *Groups) choosePolledMember(current *group) view.MemberID {
 	for index := len(s.View.Members) - 1; index >= 0; index-- {
 		id := s.View.Members[index].ID
-		if (current.pollBound == 0 || id < current.pollBound) && id != s.Self && !s.View.Members[index].Draining &&
-			!s.Network.IsSilent(id) && s.FindPredecessor(id) == 0 && s.isEligible(current, id) {
+		if (current.pollBound == 0 || id < current.pollBound) && s.mayBecomeStandby(current, &s.View.Members[index]) &&
+			!s.Network.IsSilent(id) && s.FindPredecessor(id) == 0 {
 			return id
 		}
 	}
 	return 0
 }
 
+func (s *Groups) mayBecomeStandby(current *group, member *view.Member) bool {
+	return member.ID != s.Self && !member.Draining && s.isEligible(current, member.ID)
+}
+
 // isEligible reports whether a node has no other reservation for the group, and is in a suitable rack.
 func (s *Groups) isEligible(current *group, id view.MemberID) bool {
-	return (!current.isFirst || !s.IsInOwnRack(id)) && !slices.ContainsFunc(s.groups, func(other *group) bool {
-		return other != current && other.cell == current.cell && (other.standby == id || other.candidate == id)
+	return (!current.isFirst || !s.IsInOwnRack(id)) && !slices.ContainsFunc(s.getRecords(current.cell), func(other *group) bool {
+		return other != current && (other.standby == id || other.candidate == id)
 	})
 }
 
@@ -148,7 +177,7 @@ func (s *Groups) cancelReservation(current *group, member view.MemberID) {
 // continueSearch asks the next node at once. After several have declined, only RunHousekeeping asks another, or
 // starts a poll for a group without a standby.
 func (s *Groups) continueSearch(current *group) {
-	if current.candidate == 0 && (current.declineCount < placement.MaxCreateAttempts || current.pollBound != 0) && current.isTooSmall() {
+	if current.candidate == 0 && (current.declineCount < placement.MaxCreateAttempts || current.pollBound != 0) && current.needsReservation() {
 		s.requestReservation(current)
 	}
 }
@@ -156,10 +185,11 @@ func (s *Groups) continueSearch(current *group) {
 func (s *Groups) requestReservation(current *group) {
 	cellCount := current.cellCount + current.cellCount/cellsPerGrowthCell
 	current.candidate, current.askedAt = current.standby, s.Now
-	if current.declineCount >= placement.MaxCreateAttempts && current.standby == 0 {
+	needsStandby := current.standby == 0 || current.isStandbyDraining
+	if current.declineCount >= placement.MaxCreateAttempts && needsStandby {
 		current.pollBound = s.choosePolledMember(current)
 		cellCount, current.candidate = current.cellCount, current.pollBound
-	} else if current.standby == 0 || current.declineCount > 0 {
+	} else if needsStandby || current.declineCount > 0 {
 		current.candidate = s.chooseCandidate(current, cellCount)
 	}
 	if current.candidate == 0 {
@@ -170,14 +200,8 @@ func (s *Groups) requestReservation(current *group) {
 }
 
 func (s *Groups) handleReserved(sender view.MemberID, message peer.Reserved) {
-	if message.Token == provisionalToken { // Only an earlier release answers, and it would keep the reservation for ever.
-		network.Send(s.Network, sender, peer.Reserve{Token: provisionalToken})
-	}
-	index := slices.IndexFunc(s.groups, func(asking *group) bool { return asking.token == message.Token })
-	if index < 0 {
-		return // Remove has canceled the reservation
-	}
-	switch current := s.groups[index]; {
+	switch current := s.byToken[message.Token]; {
+	case current == nil: // Remove has canceled the reservation
 	case current.candidate != sender: // RunHousekeeping has canceled the reservation
 	case message.CellCount == 0, sender != current.standby && int(message.CellCount) < min(current.reservedCells, current.cellCount):
 		if message.CellCount != 0 { // an inherited reservation is smaller than the present one
@@ -191,38 +215,63 @@ func (s *Groups) handleReserved(sender view.MemberID, message peer.Reserved) {
 		if current.standby != sender {
 			s.cancelReservation(current, current.standby)
 		}
-		current.standby, current.reservedCells = sender, int(message.CellCount)
+		current.standby, current.reservedCells, current.isStandbyDraining = sender, int(message.CellCount), false
 		current.candidate, current.declineCount, current.pollBound = 0, 0, 0
 		s.continueSearch(current)
 	}
 }
 
-func (s *Groups) restartSearch(current *group) {
+func (s *Groups) endSearch(current *group) {
 	s.cancelReservation(current, current.standby)
 	s.cancelReservation(current, current.candidate)
+	delete(s.byToken, current.token)
+}
+
+func (s *Groups) restartSearch(current *group) {
+	s.endSearch(current)
 	// A new token makes a late answer void.
 	*current = group{cell: current.cell, hash: current.hash, token: s.AllocateToken(), cellCount: current.cellCount, isFirst: current.isFirst}
+	s.byToken[current.token] = current
 }
 
 // RunHousekeeping replaces the nodes that are dead, draining or silent, and shrinks oversized reservations.
 func (s *Groups) RunHousekeeping() {
-	for _, current := range s.groups {
-		member := s.View.FindMember(current.standby)
-		isLost := current.standby != 0 && (member == nil || member.Draining || current.isFirst && s.IsInOwnRack(member.ID))
-		isSilent := current.candidate != 0 && s.Now-current.askedAt > answerTimeout
-		if isSilent && !isLost && current.standby != 0 { // Its reservation may be the only one that fits.
-			if current.candidate != current.standby {
-				s.cancelReservation(current, current.candidate)
-				s.Loads.MarkFullFor(current.candidate, store.ToBytes(current.cellCount+current.cellCount/cellsPerGrowthCell), s.Now, orphanTimeout)
-			}
-			current.candidate = 0
-			current.declineCount++
-		} else if isLost || isSilent {
-			s.restartSearch(current)
+	if len(s.groups) <= maxVisitCount {
+		s.nextIndex = 0
+	}
+	for range min(len(s.groups), maxVisitCount) {
+		s.nextIndex %= len(s.groups)
+		records := s.groups[s.nextIndex].records
+		first := records[0]
+		if store.ToBytes(first.cellCount) < s.Memory.Group { // The watermark has risen.
+			s.Remove(first.cell)
+			continue
 		}
-		if current.candidate == 0 && (current.isTooSmall() || current.reservedCells > 2*current.cellCount) {
-			s.requestReservation(current)
+		for _, current := range records {
+			s.renewReservation(current)
 		}
-		s.SetSize(current.cell, current.hash, current.cellCount) // A cluster that has grown needs another standby.
+		s.SetSize(first.cell, first.hash, first.cellCount) // A cluster that has grown needs another standby.
+		s.nextIndex++
+	}
+}
+
+func (s *Groups) renewReservation(current *group) {
+	member := s.View.FindMember(current.standby)
+	current.isStandbyDraining = member != nil && member.Draining
+	isLost := current.standby != 0 && (member == nil || current.isFirst && s.IsInOwnRack(member.ID) ||
+		member.Draining && !slices.ContainsFunc(s.View.Members, func(other view.Member) bool { return s.mayBecomeStandby(current, &other) }))
+	isSilent := current.candidate != 0 && s.Now-current.askedAt > answerTimeout
+	if isSilent && !isLost && current.standby != 0 { // Its reservation may be the only one that fits.
+		if current.candidate != current.standby {
+			s.cancelReservation(current, current.candidate)
+			s.Loads.MarkFullFor(current.candidate, store.ToBytes(current.cellCount+current.cellCount/cellsPerGrowthCell), s.Now, orphanTimeout)
+		}
+		current.candidate = 0
+		current.declineCount++
+	} else if isLost || isSilent {
+		s.restartSearch(current)
+	}
+	if current.candidate == 0 && (current.needsReservation() || current.reservedCells > 2*current.cellCount) {
+		s.requestReservation(current)
 	}
 }

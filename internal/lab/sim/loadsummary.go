@@ -13,7 +13,7 @@ func (s *simulation) sumLoad(getReport func(*node) (view.LoadReport, bool)) (loa
 			if !member.member.Draining {
 				load.CapBytes += member.member.CapBytes
 			}
-			load.UsedBytes += report.UsedBytes
+			load.UsedBytes += report.CountEffectiveBytes()
 			if load.MasteredBytes += report.MasteredBytes; member.member.Site != "" {
 				load.RemoteMasteredBytes += report.MasteredBytes
 			}
