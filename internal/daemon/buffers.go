@@ -106,7 +106,7 @@ func (d *Daemon) chargeBuffers() {
 	totalBytes := d.loop.GetBufferBytes() + buffers.deferredBytes + buffers.adminBytes + buffers.lockBytes +
 		int64(len(d.clients))*clientBytes + d.mesh.GetChargedBytes() + d.rings.countBytes()
 	for m := range d.mounts {
-		totalBytes += int64(len(m.holders)) * mountHolderBytes
+		totalBytes += int64(len(m.holders))*mountHolderBytes + m.originBytes
 	}
 	// A few handshakes and scrapes can run under any cap. What they take above their share is part of an idle daemon.
 	totalBytes += min(d.transport.GetHandshakeBytes(), buffers.limits.handshakeBytes)

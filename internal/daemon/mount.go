@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -56,6 +57,8 @@ type mount struct {
 	sessions map[uint64]*client
 	// holders has the advisory locks of which an application may know.
 	holders map[mountlink.LockID]mountlink.Holder
+	// originBytes is the memory of the origins in holders.
+	originBytes int64
 
 	status            mountlink.Status
 	missedStatusCount int
@@ -84,7 +87,7 @@ type mountSession struct {
 }
 
 // The memory of an entry of mount.holders, and of one in a map of a mountSession, with the slack of a map that has just grown.
-const mountHolderBytes, mountHandleBytes = 128, 48
+const mountHolderBytes, mountHandleBytes = 144, 48
 
 // countBytes returns the memory of the session's maps. s may be nil.
 func (s *mountSession) countBytes() int64 {
@@ -214,11 +217,13 @@ func (m *mount) handleMessage(message *mountlink.Message, link *mountlink.Conn) 
 		lock := message.Retain.Lock
 		if session := m.sessions[lock.Session]; session != nil {
 			if _, isHeld := session.mount.handles[lock.Handle]; isHeld {
+				m.deleteHolder(lock)
 				m.holders[lock] = *message.Retain
+				m.originBytes += countOriginBytes(message.Retain.Origin)
 			}
 		}
 	case message.Forget != nil:
-		delete(m.holders, *message.Forget)
+		m.deleteHolder(*message.Forget)
 	case message.RestoredSession != nil:
 		if session := m.sessions[*message.RestoredSession]; session != nil {
 			session.mount.lacksHolders = false
@@ -233,6 +238,18 @@ func (m *mount) handleMessage(message *mountlink.Message, link *mountlink.Conn) 
 		return errUnknownMessage
 	}
 	return nil
+}
+
+func countOriginBytes(origin *mountlink.Origin) int64 {
+	if origin == nil {
+		return 0
+	}
+	return int64(unsafe.Sizeof(*origin)) + int64(cap(origin.Name))*5/4 // An allocation is rounded up.
+}
+
+func (m *mount) deleteHolder(lock mountlink.LockID) {
+	m.originBytes -= countOriginBytes(m.holders[lock].Origin)
+	delete(m.holders, lock)
 }
 
 func (m *mount) addSession(session *mountlink.Session, link *mountlink.Conn) error {

@@ -173,7 +173,7 @@ func (w *holderWatcher) handleUnlock(unlock fusedev.Unlock) {
 }
 
 func (m *mount) releaseHolder(lock mountlink.LockID) {
-	delete(m.holders, lock)
+	m.deleteHolder(lock)
 	if session := m.sessions[lock.Session]; session != nil {
 		session.handleRequest(&wire.Request{Type: wire.RequestUnlock, Handle: lock.Handle})
 	}

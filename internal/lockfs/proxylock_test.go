@@ -54,7 +54,9 @@ func TestRenamedFileIsFreeBesideNextLockOfItsFirstPath(t *testing.T) {
 	shell.runLine("$L run -w30 final true")
 
 	// Only their ages tell two converted locks apart.
-	convertDownAndUp := func() { f.check(errors.Join(lock.Convert(t.Context(), loftlock.PW), lock.Convert(t.Context(), loftlock.EX))) }
+	convertDownAndUp := func() {
+		f.check(errors.Join(lock.Convert(t.Context(), loftlock.PW), lock.Convert(t.Context(), loftlock.EX)))
+	}
 	f.writeFile(f.mounts[0].getPath("temporary"), "")
 	f.check(os.Rename(f.mounts[0].getPath("temporary"), f.mounts[0].getPath("second")))
 	time.Sleep(2*grantTimeTolerance + 100*time.Millisecond)
