@@ -16,6 +16,12 @@ func (j *pendingJoin) getFenceTarget() fence.Target {
 	return fence.Target{Node: j.From.Node, Name: j.Join.Name, Address: j.From.Address, MachineID: j.Join.Fence.MachineID}
 }
 
+// hasIdentifiersOf reports whether the admission of member has already checked the joiner's identifiers.
+func (j *pendingJoin) hasIdentifiersOf(member *replicated.Record) bool {
+	return j.Join.Name == member.Name && j.From.Address == member.Address && j.Join.Fence.MachineID == member.Fence.MachineID &&
+		(member.Fence.UsesName || !j.Join.Fence.UsesName)
+}
+
 func (c *coordinator) getFenceScope(member *replicated.Record) fence.Scope {
 	return c.getFenceConfig(member).GetScope(member.GetFenceTarget())
 }
@@ -26,7 +32,7 @@ func (c *coordinator) findReuseWaitCondition(s *replicated.State, join *pendingJ
 	host := joiner.Address[:max(0, strings.LastIndexByte(joiner.Address, ':')+1)]
 	var namesakes []*replicated.Record
 	for member := range s.AllRecords() {
-		if !strings.HasPrefix(member.Address, host) && !strings.EqualFold(member.Name, joiner.Name) &&
+		if member.Node == joiner.Node || !strings.HasPrefix(member.Address, host) && !strings.EqualFold(member.Name, joiner.Name) &&
 			(joiner.MachineID == "" || member.Fence.MachineID != joiner.MachineID) {
 			continue
 		}

@@ -152,3 +152,19 @@ func TestRetiredSeedsDelayAWorkerLittle(t *testing.T) {
 		s.requireBetween("the join", s.measureJoin(s.replaceMachine(host)), 0, 2200*time.Millisecond)
 	})
 }
+
+func TestSuccessorDoesNotTakeTheNameOfAnotherMember(t *testing.T) {
+	for _, name := range []string{"name-4", "unused"} {
+		runSeeds(t, simOptions{nodeCount: 5, workerCount: 2, voterCount: 3, allowsSuccession: true}, func(s *simulator) {
+			s.failingAgents[4] = true
+			s.powerOff(s.hosts[3])
+			s.runFor(10 * time.Second)
+			s.changeConfig = func(config *Config) { config.Name = name }
+			predecessor := s.restartWithClients(s.getLastHost())
+			successor := predecessor.host.process
+			if s.runFor(10 * time.Second); s.isMember(successor) != (name == "unused") {
+				s.failf("the successor with the name %q is a member: %t", name, s.isMember(successor))
+			}
+		})
+	}
+}

@@ -62,7 +62,8 @@ func (c *coordinator) maySucceed(member *replicated.Record, join *pendingJoin) b
 	current := c.getState()
 	return member != nil && slices.Contains(join.Join.Replaceable, member.Incarnation) &&
 		c.sessions[member.ID].deathCause == "" && isReplaceable(member) &&
-		member.Role == join.Role && current.CountMembers() < MaxMemberCount && c.findCapWaitCondition(current, member.Node) == ""
+		member.Role == join.Role && current.CountMembers() < MaxMemberCount && c.findCapWaitCondition(current, member.Node) == "" &&
+		(join.hasIdentifiersOf(member) || c.findReuseWaitCondition(current, join) == "")
 }
 
 // deferPredecessorTimeouts keeps the members whose successors wait only for an epoch from being declared dead.

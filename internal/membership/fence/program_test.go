@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"context"
 	"io"
 	"os"
 	"os/exec"
@@ -53,5 +54,15 @@ func TestScriptedAndQuotedSecretsAreRedacted(t *testing.T) {
 		if err == nil || strings.Contains(err.Error(), "Lighthouse") || !strings.Contains(err.Error(), "Failed: ") {
 			t.Errorf("%s: error = %v, expected the cause without the secret", name, err)
 		}
+	}
+}
+
+func TestProgramDoesNotStartOnceItsHookHasCanceledIt(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "started")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := runProgram(WithBeforeStart(ctx, cancel), []string{"touch", path}, "", Target{}, time.Minute)
+	if _, statError := os.Stat(path); err == nil || statError == nil {
+		t.Errorf("runProgram = %v, and the program has run: %t", err, statError == nil)
 	}
 }

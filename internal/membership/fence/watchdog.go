@@ -29,9 +29,19 @@ func WithStallTimeout(ctx context.Context, timeout time.Duration) context.Contex
 	return context.WithValue(ctx, stallTimeoutKey{}, timeout)
 }
 
+type beforeStartKey struct{}
+
+// WithBeforeStart has hook called before each program that runs under the result. It may cancel that program's context.
+func WithBeforeStart(ctx context.Context, hook func()) context.Context {
+	return context.WithValue(ctx, beforeStartKey{}, hook)
+}
+
 // runWithWatchdog runs command, which starts a process group, and has that group killed if this process exits first.
 // Pdeathsig reaches only the first process, and a child could fence a node that has rejoined meanwhile.
 func runWithWatchdog(ctx context.Context, command *exec.Cmd) error {
+	if hook, hasHook := ctx.Value(beforeStartKey{}).(func()); hasHook {
+		hook()
+	}
 	watchdog := &exec.Cmd{
 		Path: shellPath, Args: []string{"sh", "-c", watchdogScript}, SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
 	}

@@ -131,13 +131,20 @@ func Start(config Options) (*Runner, error) {
 		return nil, errors.Join(err, config.Storage.Close())
 	}
 	r.stopped, r.stop = context.WithCancel(context.Background())
-	r.fences = fence.NewExecutor(r.stopped, func(job fence.Job, err error) {
+	r.fences = fence.NewExecutor(r.newFenceContext(), func(job fence.Job, err error) {
 		r.step(func(m *membership.Machine) { m.FinishJob(job, err) })
 	})
 	r.messenger = r.newMessenger()
 	r.timer = time.AfterFunc(time.Hour, func() { r.step(func(*membership.Machine) { r.deadline = 0 }) })
 	r.step(func(*membership.Machine) {})
 	return r, nil
+}
+
+// newFenceContext keeps a stalled daemon's programs from running once the others can have removed it and readmitted
+// their target. After the stall, the machine cancels the jobs of a lost term before another program starts.
+func (r *Runner) newFenceContext() context.Context {
+	ctx := fence.WithStallTimeout(r.stopped, r.config.FailureTimeout*3/4)
+	return fence.WithBeforeStart(ctx, func() { r.step(func(*membership.Machine) {}) })
 }
 
 // GetNode returns the result of Machine.GetNode. It takes no mutex.
