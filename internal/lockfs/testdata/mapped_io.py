@@ -470,7 +470,8 @@ def check_space_of_stores_is_reserved() -> None:
     with mmap.mmap(descriptor, 0) as pages:
         os.close(descriptor)
         pages[:size] = b"x" * size
-        expect_equal("the last byte", pages[-1], 0)
+        # No readahead reserves space after this load of all pages.
+        expect_equal("the number of zeros", pages[:].count(0), size)
         source_path.with_suffix(".filler").write_bytes(bytes(get_free_bytes()))
     expect_equal("the stored bytes", source_path.read_bytes().count(b"x"), size)
     source_path.with_suffix(".filler").unlink()
