@@ -80,8 +80,8 @@ func NewResumingClient(ctx context.Context, connection net.Conn, resumption Resu
 // Node returns the number of the connected node.
 func (c *Client) Node() uint32 { return c.getSession().Node() }
 
-// IsFencedByLease reports whether the node had the fence method "lease" when the client connected. No fence then stops
-// its processes, so each must stop writing by itself while it is suspended.
+// IsFencedByLease reports whether the node has the fence method "lease". No fence then stops its processes, so each
+// must stop writing by itself while it is suspended. The result does not become true while the client holds a lock.
 func (c *Client) IsFencedByLease() bool { return c.getSession().IsFencedByLease() }
 
 // Done returns a channel that is closed when the connection has ended.

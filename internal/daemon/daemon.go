@@ -232,6 +232,9 @@ func (d *Daemon) openResources() (err error) {
 	if err := store.DetectRename(d.config.DataDirectory); err != nil {
 		return err
 	}
+	if err := checkFenceMethod(d.config); err != nil {
+		return err
+	}
 	if d.registry, err = registry.Open(d.config.DataDirectory, d.incarnation); err != nil {
 		return err
 	}
@@ -276,6 +279,9 @@ func (d *Daemon) openResources() (err error) {
 	d.addCleanup(d.closeLoop)
 	d.setMemoryCap(int64(d.config.MemoryCap))
 	if err := d.listenForClients(); err != nil {
+		return err
+	}
+	if err := recordFenceMethod(d.config); err != nil {
 		return err
 	}
 	if err := d.registry.OpenMirror(d.config.Socket.Path, d.markStateAsCopy); err != nil {

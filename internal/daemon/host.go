@@ -53,6 +53,9 @@ func CheckHost(ctx context.Context, settings *config.Config, logger *slog.Logger
 	if err := checkClientAccess(settings, access.permissions); err != nil {
 		return err
 	}
+	if err := checkFenceMethod(settings); err != nil {
+		return err
+	}
 	warnAboutDescriptorLimit(settings, logger)
 	warnAboutQuorumFile(ctx, settings, logger)
 	prepared, err := fence.Prepare(ctx, settings.Fence.GetConfig(), settings.GetFenceTarget())

@@ -35,7 +35,9 @@ type Client struct {
 	helloClock    boottime.Sample // taken before RequestHello is sent
 	clockOffset   time.Duration   // this process's boot time minus the daemon's
 	// These are set before welcomed is closed.
-	supportsRanges, supportsLabels, isFencedByLease bool
+	supportsRanges, supportsLabels bool
+	// isFencedByLease is that of the latest EventWelcome.
+	isFencedByLease atomic.Bool
 
 	// mutex guards the fields below and the mutable fields of every Lock. It is
 	// never held across a callback or, except by an inlineConnection, a system call.
@@ -126,8 +128,8 @@ func (c *Client) setConnection(connection io.ReadWriteCloser) {
 // Node returns the number of the connected node.
 func (c *Client) Node() uint32 { return c.node }
 
-// IsFencedByLease reports whether the node had the fence method "lease" when the client connected.
-func (c *Client) IsFencedByLease() bool { return c.isFencedByLease }
+// IsFencedByLease reports whether the node has the fence method "lease".
+func (c *Client) IsFencedByLease() bool { return c.isFencedByLease.Load() }
 
 // Done returns a channel that is closed when the connection has ended.
 func (c *Client) Done() <-chan struct{} { return c.done }

@@ -199,7 +199,8 @@ func (r *eventReader) handleWelcome(event *wire.Event) error {
 		r.client.session.token, r.client.requiredFlags = event.Token, wire.FlagReportQueued
 	}
 	r.client.session.timeoutMilliseconds = event.RetryMilliseconds
-	r.client.supportsRanges, r.client.isFencedByLease = event.Version > 1, event.IsFencedByLease
+	r.client.supportsRanges = event.Version > 1
+	r.client.isFencedByLease.Store(event.IsFencedByLease)
 	r.client.supportsLabels = event.Version >= wire.LabelVersion || r.client.session.Reconnect == nil && event.Version > 1
 	r.rings.isSupported = event.Version >= wire.RingVersion
 	r.isWelcomed, r.client.node = true, event.Node

@@ -163,6 +163,7 @@ func (p *replayer) openSession(session *sessionState) (isRefused bool, err error
 			welcome.Node, welcome.Token, c.node)
 	}
 	p.version, p.token, p.timeoutMilliseconds = welcome.Version, welcome.Token, welcome.RetryMilliseconds
+	c.isFencedByLease.Store(welcome.IsFencedByLease)
 	c.mutex.Lock()
 	c.helloClock = helloClock
 	c.compareClocks(welcome.Clock)
