@@ -8,6 +8,16 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 )
 
+func TestPackagedWorkerHasNoMachineIDInItsImage(t *testing.T) {
+	loaded, err := Load("../../packaging/cloud/worker.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if path := loaded.Fence.MachineIDFile; !strings.HasPrefix(path, "/run/") {
+		t.Errorf("machine_id_file is %s, expected a file that no reboot keeps", path)
+	}
+}
+
 func TestWorkerExampleOfTheManualLoads(t *testing.T) {
 	page, err := os.ReadFile("../../docs/cloud.md")
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	clusterLabsSlotCount = 4
 	// maxPromptJobCount jobs of workers may be submitted together without counting as a mass failure.
 	maxPromptJobCount = 16
+	// maxBisectionTime bounds the time for which the failed runs of a batch are repeated in halves.
+	maxBisectionTime = 10 * time.Second
 )
 
 // Job is one attempt to run a dead member's fence agents or the post-fence command.
@@ -58,6 +61,8 @@ var slotLimits = [queueCount]int{queueWorkers: slotCount, queueMassFailure: slot
 type batch struct {
 	jobs       []Job
 	queueIndex int
+	// failedTime is the duration of the earlier runs that have failed for these jobs.
+	failedTime time.Duration
 	// cancel is nil until the batch runs.
 	cancel context.CancelFunc
 }
@@ -67,6 +72,11 @@ func (b *batch) countSlots() int {
 		return clusterLabsSlotCount
 	}
 	return 1
+}
+
+func (b *batch) hasFailedSlowly() bool {
+	return b.failedTime >= maxBisectionTime ||
+		slices.ContainsFunc(b.jobs[0].Config.Devices, func(device Device) bool { return b.failedTime >= device.getTimeout() })
 }
 
 // mergeJobs returns the job that does all of b.
@@ -83,7 +93,8 @@ func (b *batch) mergeJobs() Job {
 }
 
 // Executor runs jobs, a bounded number at a time, and in batches where their Config allows it.
-// A batch that fails is run again in halves, so that one machine's failure delays no other. It is safe for concurrent use.
+// A batch that fails is run again in halves, or for each machine if it fails slowly, so that one machine's failure
+// delays the others by about one run. It is safe for concurrent use.
 type Executor struct {
 	ctx    context.Context
 	run    func(context.Context, Job) error
@@ -188,7 +199,14 @@ func (e *Executor) startBatches() {
 			var ctx context.Context
 			ctx, b.cancel = context.WithCancel(e.ctx)
 			e.usedCounts[index] += b.countSlots()
-			e.tasks.Go(func() { e.finishBatch(b, e.run(ctx, b.mergeJobs())) })
+			e.tasks.Go(func() {
+				startTime := time.Now()
+				err := e.run(ctx, b.mergeJobs())
+				if ctx.Err() == nil {
+					b.failedTime += time.Since(startTime)
+				}
+				e.finishBatch(b, err)
+			})
 		}
 	}
 }
@@ -206,10 +224,14 @@ func (e *Executor) finishBatch(b *batch, err error) {
 			remaining = append(remaining, job)
 		}
 	}
-	for half := range slices.Chunk(remaining, max(1, (len(remaining)+1)/2)) {
-		repeated := &batch{jobs: half, queueIndex: b.queueIndex}
+	partLength := max(1, (len(remaining)+1)/2)
+	if b.hasFailedSlowly() {
+		partLength = 1
+	}
+	for part := range slices.Chunk(remaining, partLength) {
+		repeated := &batch{jobs: part, queueIndex: b.queueIndex, failedTime: b.failedTime}
 		e.queues[b.queueIndex] = append(e.queues[b.queueIndex], repeated)
-		for _, job := range half {
+		for _, job := range part {
 			e.batches[job.Target.Incarnation] = repeated
 		}
 	}

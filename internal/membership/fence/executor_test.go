@@ -118,6 +118,28 @@ func TestFailingMachineFailsNoOtherOfItsBatch(t *testing.T) {
 	})
 }
 
+func TestSlowFailureDelaysItsBatchOnce(t *testing.T) {
+	for _, test := range []struct{ timeout, failureTime time.Duration }{
+		{3 * time.Second, 3 * time.Second}, {10 * time.Minute, 10 * time.Minute}, {10 * time.Minute, time.Minute},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, jobs := newExecutorFixture(t), newWorkerJobs(1, 200, 200)
+			for index := range jobs {
+				jobs[index].Config.Devices[0].Timeout = test.timeout
+			}
+			f.hanging = []string{"7"}
+			f.run = func(ctx context.Context, job Job) error {
+				ctx, cancel := context.WithTimeout(ctx, test.failureTime)
+				defer cancel()
+				return f.runJob(ctx, job)
+			}
+			f.Submit(jobs)
+			f.requireResults(t, test.failureTime+time.Second, 199, 0)
+			f.requireResults(t, test.failureTime, 199, 1)
+		})
+	}
+}
+
 func TestHangingAgentsDelayNoLaterFence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, jobs := newExecutorFixture(t), newWorkerJobs(1, 1600, 0)

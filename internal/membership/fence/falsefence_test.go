@@ -45,6 +45,8 @@ func TestRebootResumesNoSuspendedVirtualMachine(t *testing.T) {
 	for _, test := range []struct{ name, output, expected string }{
 		{"fence_vmware_rest", alreadyOffMessage, "off "},
 		{"fence_vmware_rest", "Success: Powered OFF", "off on "},
+		{"fence_aws", alreadyOffMessage, "off "},
+		{"fence_azure_arm", alreadyOffMessage, "off "},
 		{"fence_ipmilan", alreadyOffMessage, "off on "},
 	} {
 		device := newMockAgent(t, test.name, "", test.output)

@@ -111,6 +111,10 @@ func (d *Device) prepare(ctx context.Context, target Target) error {
 		// For fence_scsi and fence_pve it is an old name of another parameter, which it would override.
 		settings.setValue("nodename", "")
 	}
+	if name := "skip_race_check"; settings.hasParameter(name) {
+		// Without it, fence_aws stops nothing from outside EC2. The quorum already keeps two nodes from fencing each other.
+		settings.setValue(name, "1")
+	}
 	d.Traits = settings.getTraits()
 	err = cmp.Or(
 		d.checkAction(settings),

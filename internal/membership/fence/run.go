@@ -19,10 +19,10 @@ const (
 	alreadyOffMessage = "Success: Already OFF"
 )
 
-// hypervisorAgentPattern matches the agents that can report a suspended virtual machine as off.
+// hypervisorAgentPattern matches the agents that can report a suspended or hibernated virtual machine as off.
 // Their action "on" resumes it, with its lock holders.
 var hypervisorAgentPattern = regexp.MustCompile(
-	`^fence_(nutanix_ahv|ovm|pve|rhevm|skalar|vbox|virsh|vmware.*|xenapi)$`)
+	`^fence_(aliyun|aws|azure_arm|nutanix_ahv|ovm|pve|rhevm|skalar|vbox|virsh|vmware.*|xenapi)$`)
 
 // Target identifies the incarnation that is fenced. Programs receive it in the
 // variables LOFTLOCK_NODE, LOFTLOCK_NODE_NAME, LOFTLOCK_NODE_ADDRESS,
@@ -154,6 +154,9 @@ func (d Device) fenceTarget(ctx context.Context, target Target) (mayBeSuspended 
 	}
 	mayBeSuspended = strings.Contains(output, alreadyOffMessage) &&
 		slices.ContainsFunc(d.listAgentNames(), hypervisorAgentPattern.MatchString)
+	if err := d.waitForStoppedInstance(ctx, target); err != nil {
+		return false, err
+	}
 	return mayBeSuspended, d.checkReservations(ctx, target)
 }
 

@@ -33,9 +33,8 @@ func (d Device) CheckStatus(ctx context.Context, target Target) error {
 		return nil
 	}
 	_, err := d.runAction(ctx, d.Traits.StatusAction, target)
-	exit, hasExited := errors.AsType[*exec.ExitError](err)
 	switch {
-	case hasExited && exit.ExitCode() == statusOffExitCode && d.Traits.StatusAction == actionStatus:
+	case isOffStatus(err) && d.Traits.StatusAction == actionStatus:
 		return errReportsOff
 	case err != nil:
 		return fmt.Errorf("action %q: %w", d.Traits.StatusAction, err)
@@ -43,10 +42,18 @@ func (d Device) CheckStatus(ctx context.Context, target Target) error {
 	return d.checkReservations(ctx, target)
 }
 
+func isOffStatus(err error) bool {
+	exit, hasExited := errors.AsType[*exec.ExitError](err)
+	return hasExited && exit.ExitCode() == statusOffExitCode
+}
+
 // CheckOwnPower returns an error if all devices of a group, besides storage agents, report that target,
-// which is this machine, is off.
+// which is this machine, is off, or if a device would while the machine hibernates.
 // A device that fails is only logged: many BMCs cannot be reached from their own machine.
 func CheckOwnPower(ctx context.Context, config Config, target Target, logger *slog.Logger) error {
+	if err := config.checkHibernation(); err != nil {
+		return err
+	}
 	ctx, cancel := withKillTimeout(ctx, selfCheckTimeout)
 	defer cancel()
 	return checkPowerGroups(ctx, config, target, logger)
