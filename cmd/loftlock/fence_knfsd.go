@@ -18,7 +18,10 @@ func newFenceKnfsdCommand() *cobra.Command {
 		Long: `Run this as root on the NFS server, as a post_fence_command. It expires the NFS clients with
 the addresses of HOST, and returns once their running requests have ended. The server then
 rejects those that it has queued. It needs no daemon, and a server that accepts only NFS 4.1
-and later. It does not keep a running machine from connecting again.`,
+and later. It does not keep a running machine from connecting again.
+
+If no client has such an address, it waits until each other client has renewed its lease,
+and fails if one does not, since that may be the machine.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, hosts []string) error {
 			var addresses []netip.Addr
@@ -30,6 +33,11 @@ and later. It does not keep a running machine from connecting again.`,
 				addresses = append(addresses, resolved...)
 			}
 			expiredCount, err := nfsserver.ExpireClients(directory, addresses)
+			if err == nil && expiredCount == 0 {
+				if err = nfsserver.WaitForRenewals(command.Context(), directory); err != nil {
+					return fmt.Errorf("no NFS client has an address of HOST %q, so check from which one the machine mounts: %w", hosts, err)
+				}
+			}
 			if err == nil {
 				_, err = fmt.Fprintf(command.OutOrStdout(), "NFS clients expired: %d\n", expiredCount)
 			}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // DefaultDirectory is the usual mount point of the file system nfsd.
@@ -25,23 +26,48 @@ func ExpireClients(directory string, addresses []netip.Addr) (expiredCount int, 
 	if err := checkVersions(directory); err != nil {
 		return 0, err
 	}
-	entries, err := os.ReadDir(filepath.Join(directory, "clients"))
+	clients, err := listClients(directory)
 	if err != nil {
-		return 0, fmt.Errorf("list the NFS clients, which needs Linux 5.3: %w", err)
+		return 0, err
 	}
-	for _, entry := range entries {
-		clientDirectory := filepath.Join(directory, "clients", entry.Name())
-		address, err := readAddress(clientDirectory)
-		if err == nil && slices.ContainsFunc(addresses, func(other netip.Addr) bool { return normalize(other) == normalize(address) }) {
-			if err = expireClient(clientDirectory); err == nil {
-				expiredCount++
-			}
+	for clientDirectory, client := range clients {
+		if !slices.ContainsFunc(addresses, func(other netip.Addr) bool { return normalize(other) == normalize(client.address) }) {
+			continue
 		}
-		if err != nil && !hasEnded(clientDirectory, err) {
+		if err := expireClient(clientDirectory); err != nil && !hasEnded(clientDirectory, err) {
 			return expiredCount, err
 		}
+		expiredCount++
 	}
 	return expiredCount, nil
+}
+
+// clientInfo is the content of a client's file info.
+type clientInfo struct {
+	address netip.Addr
+	// silence is the time since the last renewal, if showsSilence is set.
+	silence      time.Duration
+	showsSilence bool
+	// hasExpired says that the server keeps only the state of a client whose lease has ended.
+	hasExpired bool
+}
+
+// listClients returns the clients by their directories.
+func listClients(directory string) (map[string]clientInfo, error) {
+	entries, err := os.ReadDir(filepath.Join(directory, "clients"))
+	if err != nil {
+		return nil, fmt.Errorf("list the NFS clients, which needs Linux 5.3: %w", err)
+	}
+	clients := make(map[string]clientInfo)
+	for _, entry := range entries {
+		clientDirectory := filepath.Join(directory, "clients", entry.Name())
+		if client, err := readClientInfo(clientDirectory); err == nil {
+			clients[clientDirectory] = client
+		} else if !hasEnded(clientDirectory, err) {
+			return nil, err
+		}
+	}
+	return clients, nil
 }
 
 func normalize(address netip.Addr) netip.Addr { return address.Unmap().WithZone("") }
@@ -66,19 +92,21 @@ func checkVersions(directory string) error {
 	return nil
 }
 
-func readAddress(clientDirectory string) (netip.Addr, error) {
+func readClientInfo(clientDirectory string) (clientInfo, error) {
 	infoPath := filepath.Join(clientDirectory, "info")
 	content, err := os.ReadFile(infoPath)
 	if err != nil {
-		return netip.Addr{}, err
+		return clientInfo{}, err
 	}
 	_, rest, _ := strings.Cut(string(content), "\naddress: \"")
 	text, _, _ := strings.Cut(rest, "\"")
 	address, err := netip.ParseAddrPort(text)
 	if err != nil {
-		return netip.Addr{}, fmt.Errorf("%s has the address %q: %w", infoPath, text, err)
+		return clientInfo{}, fmt.Errorf("%s has the address %q: %w", infoPath, text, err)
 	}
-	return address.Addr(), nil
+	client := clientInfo{address: address.Addr()}
+	client.parseSilence(string(content))
+	return client, nil
 }
 
 func expireClient(clientDirectory string) error {
