@@ -2,7 +2,7 @@
 
 **Found by** a model-made review of `run`.
 
-**Symptom.** Under `lease` fencing a descendant writes after its lease: if the frontend, the watchdog and the supervisor are all killed, if the last two are both stopped, if it has become another user, or if `hidepid` hides both it and its parent.
+**Symptom.** Under `lease` fencing a descendant writes after its lease: if the watchdog and the supervisor are both stopped, if it has become another user, or if `hidepid` hides both it and its parent.
 One that someone continues during a suspension runs for up to 50 ms. A fence agent ends all of these.
 
 **Cause.** The lease is enforced by signals from processes of the same user.
@@ -11,4 +11,4 @@ One that someone continues during a suspension runs for up to 50 ms. A fence age
 PID namespace or a cgroup. Without root, the first needs a user namespace, which changes the command's credentials and process IDs, and the second needs a delegated cgroup and still a live process that writes `cgroup.kill`.
 `no_new_privs` would end the third case, and break every command that calls `sudo` under a fence agent, where it is safe.
 
-**Tests.** `TestDescendantsStopWithoutAnyProcessOfRun` is expected to fail.
+The daemon ends the descendants if all three processes are killed (bug-descendants-outlive-killed-run.md).

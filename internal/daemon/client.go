@@ -34,6 +34,8 @@ type client struct {
 	mount *mountSession
 	// proxy is nil unless the client is one, and then also its receiver.
 	proxy *proxy
+	// supervisorWatch is nil unless the client is the supervisor of `loftlock run`.
+	supervisorWatch *supervisorWatch
 
 	version    uint16
 	pathLocks  pathLockHistory
@@ -229,7 +231,7 @@ func (c *client) close() {
 		return
 	}
 	// A mount stops, and releaseUnclaimedLocks then closes the client.
-	if c.isUsedByMount() || c.postponeClose() {
+	if c.isUsedByMount() || c.postponeClose() || c.awaitsOrphans() {
 		c.disconnect(nil)
 		return
 	}

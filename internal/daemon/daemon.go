@@ -232,7 +232,7 @@ func (d *Daemon) openResources() (err error) {
 	if err := store.DetectRename(d.config.DataDirectory); err != nil {
 		return err
 	}
-	if err := checkFenceMethod(d.config); err != nil {
+	if err := errors.Join(d.killInheritedOrphans(), checkFenceMethod(d.config)); err != nil {
 		return err
 	}
 	if d.registry, err = registry.Open(d.config.DataDirectory, d.incarnation); err != nil {

@@ -54,6 +54,7 @@ func (d *Daemon) startEviction(sessions []*inheritedSession) {
 		default:
 			err = d.waitForLeaseExpiry(renewalTime)
 		}
+		err = errors.Join(err, d.killOrphans(records, func() []registry.Session { return d.listOtherSessions(records) }))
 		d.post(func() {
 			if err != nil {
 				d.failReplay(fmt.Sprintf("processes %v have not replayed their locks, and cannot be evicted: %v", pids, err))

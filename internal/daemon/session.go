@@ -115,6 +115,7 @@ func (c *client) addRecord(pendingCount int) {
 		}
 		c.registration, c.process, c.command, c.registrySlot = registered, process, command, slot
 		c.socket, c.idleFlag, c.displayProcess, c.displayUserID = record.Socket, idleFlag, displayProcess, displayUserID
+		c.watchSupervisor()
 		if c.ancestors = ancestors; c.isRefusedByDrain() {
 			c.refuseDeferredForDrain()
 		}

@@ -116,7 +116,9 @@ func TestStoppingDaemonKeepsLockOfDescendantsThatInheritedTheSocket(t *testing.T
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3, Settings: map[string]any{"drain_timeout": "100ms"}})
 	requireSuccess(t, cluster.SetFenceFault(1, localcluster.FenceFails))
 	j := newRunJob(t, cluster.GetSocketPath(1), "name", "-c", "echo $PPID > supervisor; "+writerScript).start()
-	j.waitForWriters()
+	for _, pid := range j.waitForWriters() { // The daemon would kill descendants that have kept their mark.
+		requireSuccess(t, unix.Prlimit(pid, unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: 1 << 20, Max: 1 << 20}, nil))
+	}
 	supervisorPID, err := strconv.Atoi(strings.TrimSpace(j.readFile("supervisor")))
 	requireSuccess(t, errors.Join(err, j.Process.Kill()))
 	j.expectExit(-1, "")

@@ -62,8 +62,8 @@ func runSupervisor(options Options, shared sharedConnection, control controlSock
 		options: options, shared: shared, control: control,
 		signals: make(chan controlPacket), frontendExited: make(chan struct{}), children: make(chan childEvent, 1),
 	}
-	// `loftlock locks` shows this name. Killing "loftlock" by name also misses it. A mount takes "run:" to mean that the lock
-	// outlasts all descendants.
+	// `loftlock locks` shows this name. Killing "loftlock" by name also misses it. A mount and the daemon take "run:" to mean that
+	// the lock outlasts all descendants.
 	prefix := "run:"
 	if options.ReleasesOnExit {
 		prefix = "run-o:"
@@ -180,6 +180,8 @@ func (s *supervisor) superviseCommand(arguments []string) *controlPacket {
 	if s.options.ReleasesOnExit {
 		unix.CloseOnExec(s.shared.socket)
 		unix.CloseOnExec(s.shared.receiver)
+	} else {
+		_ = processtree.MarkDescendants() // The daemon needs the mark only if all processes of the run are killed.
 	}
 	// Only root can stop a descendant that has become another user, and a fence by lease stops nothing.
 	mustKeepUser := s.client.IsFencedByLease() && os.Geteuid() != 0

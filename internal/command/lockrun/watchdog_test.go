@@ -11,7 +11,6 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/command/lockrun"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
-	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -54,20 +53,6 @@ func TestStoppedSupervisorStillEnforcesLease(t *testing.T) {
 	})
 	requireSuccess(t, unix.Kill(supervisorPID, unix.SIGSTOP))
 	defer func() { _ = unix.Kill(supervisorPID, unix.SIGCONT) }()
-	expireLease(session)
-	j.expectNoWrites()
-}
-
-func TestDescendantsStopWithoutAnyProcessOfRun(t *testing.T) {
-	knownissue.ExpectFailure(t, "the file of writes grew")
-	j, session := startScript(t, writerScript)
-	j.waitForWriters()
-	defer j.createFile("finish")
-	supervisorPID := getPeerPID(t, session)
-	requireSuccess(t, j.Process.Kill())
-	j.expectExit(-1, "")
-	killWatchdog(t, supervisorPID)
-	requireSuccess(t, unix.Kill(supervisorPID, unix.SIGKILL))
 	expireLease(session)
 	j.expectNoWrites()
 }

@@ -22,12 +22,6 @@ func (s *ProcessSet) KillDescendantsFirst(ctx context.Context, otherSessions []S
 	return errors.Join(s.killInOrder(ctx, otherSessions, nil, func([]int, int) {}), s.Close())
 }
 
-// isAwaitingTracer holds for a killed process whose threads wait at their exit for a tracer, which may be its frozen parent.
-func isAwaitingTracer(pid int) bool {
-	threads := procfs.ReadThreadStats(pid)
-	return len(threads) > 0 && !slices.ContainsFunc(threads, func(thread procfs.Stat) bool { return thread.State != 'Z' && thread.State != 't' })
-}
-
 // mayHoldLocks reports whether process pid has a file of a FUSE mount open, or is the process or a user of one of sessions.
 func mayHoldLocks(pid int, sessions []Session) bool {
 	targets := listDescriptorTargets(pid)
@@ -54,7 +48,7 @@ func (s *ProcessSet) killInOrder(ctx context.Context, otherSessions []Session, k
 	}
 	isAboveKeeper := findAncestors(keepers)
 	for remaining := slices.Clone(s.pids); len(remaining) > 0; {
-		active := slices.DeleteFunc(slices.Clone(remaining), func(pid int) bool { return isKilled[pid] && isAwaitingTracer(pid) })
+		active := slices.DeleteFunc(slices.Clone(remaining), func(pid int) bool { return isKilled[pid] && procfs.IsAwaitingTracer(pid) })
 		isAboveActive := findAncestors(active)
 		keepersMustWait := slices.ContainsFunc(active, func(pid int) bool { return !slices.Contains(keepers, pid) && !isAboveKeeper[pid] })
 		awaitedPID := 0

@@ -295,6 +295,16 @@ func Read(dataDirectory string) (Snapshot, error) {
 	}, nil
 }
 
+// ReadSessions returns the records in dataDirectory, also those of exited processes, if they are of this boot and PID namespace.
+func ReadSessions(dataDirectory string) []Session {
+	current, hostErr := identifyHost()
+	recorded, records, err := readFile(filepath.Join(dataDirectory, fileName))
+	if hostErr != nil || err != nil || recorded.Host != current { // Open reports the errors that matter.
+		return nil
+	}
+	return records
+}
+
 // selectRunning returns each running process of records once. For one that has exited, it returns those with its connection.
 func selectRunning(records []Session) (running []Process) {
 	var orphaned []Session

@@ -4,9 +4,10 @@ package processtree
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -84,9 +85,8 @@ func BecomeSubreaper() error {
 
 // CheckProcfs returns an error if /proc does not have the process IDs of the caller's PID namespace.
 func CheckProcfs() error {
-	status, err := os.ReadFile("/proc/self/status")
-	_, pids, _ := strings.Cut(string(status), "\nNSpid:")
-	if pids, _, _ = strings.Cut(pids, "\n"); len(strings.Fields(pids)) > 1 {
+	pids, err := readNamespacePIDs("self")
+	if len(pids) > 1 {
 		return errors.New("/proc belongs to another PID namespace, so the command could not be stopped: mount a new /proc")
 	}
 	return err
@@ -196,17 +196,35 @@ func (t *Tree) ContinueAll() {
 	clear(t.isStopped)
 }
 
-// KillAll kills descendants until isEmpty returns true. All are stopped first,
-// so that none reacts to the death of another.
+// KillAll kills descendants until isEmpty returns true. All are stopped first, so that none reacts to the death of another.
+// Any of them can hold a lock for its descendants, and a killed process finishes the write that it has begun. So each is
+// killed only once its descendants have exited.
 func (t *Tree) KillAll(isEmpty func() bool) {
+	isKilled := map[process]bool{}
 	for interval := minKillInterval; !isEmpty(); interval = min(2*interval, maxKillInterval) {
 		t.StopAll()
-		var members []process
-		t.visitAll(func(stat processStat) { members = append(members, stat.process) })
-		// Children go first: the kernel continues a stopped process group whose parent exits.
+		var members []processStat
+		t.visitAll(func(stat processStat) { members = append(members, stat) })
+		hasActiveDescendant := map[int]bool{}
 		for _, member := range slices.Backward(members) {
-			member.sendSignal(syscall.SIGKILL)
+			// A descendant may wait for its FUSE server, even after SIGKILL.
+			if !hasActiveDescendant[member.pid] || interval == maxKillInterval && isFUSEServer(member.pid) {
+				if member.sendSignal(syscall.SIGKILL); !isKilled[member.process] {
+					isKilled[member.process], interval = true, minKillInterval
+				}
+			}
+			if hasActiveDescendant[member.pid] || !member.isHidden && !procfs.IsAwaitingTracer(member.pid) {
+				hasActiveDescendant[member.parentPID] = true
+			}
 		}
 		time.Sleep(interval)
 	}
+}
+
+func isFUSEServer(pid int) bool {
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The pattern is valid.
+	return slices.ContainsFunc(links, func(link string) bool {
+		target, _ := os.Readlink(link) // The descriptor is closed.
+		return target == "/dev/fuse"
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 )
@@ -50,6 +51,12 @@ func ReadThreadStats(pid int) (stats []Stat) {
 		}
 	}
 	return stats
+}
+
+// IsAwaitingTracer holds for a killed process whose threads are zombies, or wait at their exit for a tracer, which may be its frozen parent.
+func IsAwaitingTracer(pid int) bool {
+	threads := ReadThreadStats(pid)
+	return len(threads) > 0 && !slices.ContainsFunc(threads, func(thread Stat) bool { return thread.State != 'Z' && thread.State != 't' })
 }
 
 // StopThreads sends SIGSTOP to each thread of process pid. A signal for the process stops none while the thread that

@@ -1,0 +1,89 @@
+package test
+
+import (
+	"os"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/faultydisk"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
+)
+
+// killRun kills the three processes of the `run` with supervisorPID, so that none reacts to the death of another.
+func (c *testCluster) killRun(supervisorPID int32) {
+	pids := append(procfs.ListAncestors(int(supervisorPID))[:2:2], supervisorPID)
+	for _, pid := range []int32{pids[1], pids[0], pids[2]} {
+		c.require(syscall.Kill(int(pid), syscall.SIGKILL))
+		c.waitUntil("a process of run has exited", func() bool { return !isProcessRunning(int(pid)) })
+	}
+}
+
+func TestDescendantsEndWithoutAnyProcessOfRun(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		options     string
+		isRestarted bool
+	}{
+		"WithConnection":    {"close_fds=False", false},
+		"WithoutConnection": {"close_fds=True", false},
+		"DuringRestart":     {"close_fds=True", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, localcluster.Options{NodeCount: 1, FenceMethod: "lease"})
+			target, pidPath := newResource("/held"), t.TempDir()+"/pid"
+			c.startScript(1, `exec "$LOFTLOCK" run --exact /held python3 -c "$0" "$1"`, `import subprocess, sys
+subprocess.run(["sh", "-c", "echo $$ >$0; exec sleep 1000", sys.argv[1]], env={}, start_new_session=True, `+test.options+`)`, pidPath)
+			childPID := c.waitForPID(pidPath)
+			child, err := os.FindProcess(childPID)
+			c.require(err)
+			defer func() { _ = child.Kill() }()
+			supervisorPID := c.getLocks(1, target).Granted[0].PID
+			if test.isRestarted {
+				c.stopDaemon(1, false)
+			}
+			if c.killRun(supervisorPID); test.isRestarted {
+				c.startNodes(1)
+			}
+			if c.lock(1, target, loftlock.EX); isProcessRunning(childPID) {
+				t.Error("the command's child runs at the next grant")
+			}
+		})
+	}
+}
+
+func TestKilledRunKeepsLocksUntilItsWriterHasExited(t *testing.T) {
+	t.Parallel()
+	for name, killJob := range map[string]func(*testCluster, int32){
+		"Supervisor": func(c *testCluster, pid int32) { c.require(syscall.Kill(int(pid), syscall.SIGKILL)) },
+		"All":        (*testCluster).killRun,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, localcluster.Options{NodeCount: 1})
+			directory := t.TempDir()
+			disk := faultydisk.Mount(t, directory+"/disk")
+			removeFault := sync.OnceFunc(disk.InjectFault(faultydisk.Fault{SyncDelay: time.Hour, IsUninterruptible: true}))
+			defer removeFault()
+			// The writer has no descriptor of either connection, and the daemon does not end the descendants of `run --close`.
+			c.startScript(1, `exec "$LOFTLOCK" run --exact /job sh -c '"$LOFTLOCK" run --close --exact /frame python3 -c "$0" "$1"; true' "$0" "$1"`,
+				`import subprocess, sys
+subprocess.run(["sh", "-c", "echo $$ >pid; exec dd if=pid of=disk/frame conv=fsync"], cwd=sys.argv[1])`, directory)
+			writerPID := c.waitForPID(directory + "/pid")
+			c.waitUntil("the writer waits for the disk", func() bool { return disk.CountDelayedSyncs() > 0 })
+			waiters := []*waiter{c.enqueue(1, newResource("/frame"), loftlock.EX), c.enqueue(1, newResource("/job"), loftlock.EX)}
+			killJob(c, c.getLocks(1, newResource("/job")).Granted[0].PID)
+			for _, next := range waiters {
+				next.requireWaiting(500 * time.Millisecond)
+			}
+			removeFault()
+			for _, next := range waiters {
+				if next.waitForGrant(); isProcessRunning(writerPID) {
+					t.Fatal("the writer runs at the next grant")
+				}
+			}
+		})
+	}
+}
