@@ -15,8 +15,8 @@ import (
 
 // killRun kills the three processes of the `run` with supervisorPID, so that none reacts to the death of another.
 func (c *testCluster) killRun(supervisorPID int32) {
-	pids := append(procfs.ListAncestors(int(supervisorPID))[:2:2], supervisorPID)
-	for _, pid := range []int32{pids[1], pids[0], pids[2]} {
+	ancestors := procfs.ListAncestors(int(supervisorPID))
+	for _, pid := range []int32{ancestors[1], ancestors[0], supervisorPID} {
 		c.require(syscall.Kill(int(pid), syscall.SIGKILL))
 		c.waitUntil("a process of run has exited", func() bool { return !isProcessRunning(int(pid)) })
 	}

@@ -216,8 +216,9 @@ func TestRunSurvivesRestartsAndItsDescendantsKeepTheLock(t *testing.T) {
 	c.require(err)
 	defer inputWriter.Close()
 	startedPath := filepath.Join(t.TempDir(), "started")
+	// The daemon would kill descendants that have kept their mark, which is that limit.
 	command := exec.CommandContext(c.newContext(), clustertest.BuildBinary(t), "run", "--socket", c.GetSocketPath(2),
-		"--exact", target.Name, "--", "sh", "-c", `(touch "$0"; cat); true`, startedPath)
+		"--exact", target.Name, "--", "prlimit", "--locks=1000000", "sh", "-c", `(touch "$0"; cat); true`, startedPath)
 	command.Stdin = input
 	c.require(command.Start())
 	c.require(input.Close())

@@ -42,7 +42,8 @@ func (c *client) watchSupervisor() {
 	c.supervisorWatch = watch
 	d.goroutines.Go(func() {
 		marks := []processtree.Mark{processtree.ComputeMark(int(process.PID), process.StartTicks)}
-		for process.IsRunning() && sleepUnlessDone(ctx, supervisorPollInterval) {
+		for isRunning := true; isRunning; {
+			isRunning = sleepUnlessDone(ctx, supervisorPollInterval) && process.IsRunning()
 		}
 		isNeeded := false
 		// If this fails, the next daemon finds the supervisor in the registry.
