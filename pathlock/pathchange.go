@@ -1,6 +1,7 @@
 package pathlock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ import (
 var ErrPathChanged = errors.New("the locked path has changed")
 
 const (
-	// holderQueryTimeout bounds the search for another holder, so that no check waits for a daemon that restarts.
+	// holderQueryTimeout bounds the search for another holder, so that only a release waits for a daemon that restarts.
 	holderQueryTimeout = time.Second
 	// mountCheckTimeout bounds the part of a release that looks inside a Loftlock mount.
 	mountCheckTimeout = 500 * time.Millisecond
@@ -108,11 +109,15 @@ func (w *pathTrace) followDirectory() string {
 
 // CheckPath returns an error that wraps [ErrPathChanged] if a symbolic link in the lock's path leads elsewhere, or if a
 // rename has put the file under another holder's lock too. CheckPath calls lstat on each component
-// outside Loftlock mounts. After a rename it also asks the daemon, for at most 1 s.
+// outside Loftlock mounts. After a rename it also asks the daemon, for at most 1 s. If the other holders are then unknown,
+// its error wraps [loftlock.ErrUnavailable], and a later call can succeed.
 func (l *Lock) CheckPath(ctx context.Context) error { return l.checkPath(ctx, false) }
 
-// errLinkSwitched is the only result that is not final. Switching a link under its own exclusive lock is a way to publish.
+// errLinkSwitched is not final. Switching a link under its own exclusive lock is a way to publish.
 var errLinkSwitched = fmt.Errorf("%w: its last component is a symbolic link with a new target", ErrPathChanged)
+
+// errHoldersUnknown is not final either.
+var errHoldersUnknown = fmt.Errorf("%w: the locked path or file has changed, and a silent node may hide another holder", loftlock.ErrUnavailable)
 
 func (l *Lock) checkPath(ctx context.Context, isRelease bool) error {
 	w := &l.watch
@@ -123,15 +128,21 @@ func (l *Lock) checkPath(ctx context.Context, isRelease bool) error {
 		return w.err
 	}
 	err := l.findPathChange(ctx, &w.outer)
+	for isRelease && errors.Is(err, errHoldersUnknown) && sleepContext(ctx, holderQueryInterval) == nil && l.client.Err() == nil {
+		err = cmp.Or(l.findPathChange(ctx, &w.outer), context.Cause(ctx))
+	}
 	if isOnMount := l.resolution.IsOnMount() || w.outer.destination != w.whole.destination; isRelease && isOnMount && err == nil {
 		limited, cancel := context.WithTimeout(ctx, mountCheckTimeout)
 		defer cancel()
-		err = l.findPathChange(limited, &w.whole)
+		if err = l.findPathChange(limited, &w.whole); errors.Is(err, errHoldersUnknown) {
+			return nil // A mount refuses the changes that give two holders.
+		}
 	}
-	if !errors.Is(err, errLinkSwitched) {
-		w.err = err
-	} else if isRelease {
+	switch isSwitch := errors.Is(err, errLinkSwitched); {
+	case isSwitch && isRelease:
 		return nil
+	case !isSwitch && errors.Is(err, ErrPathChanged):
+		w.err = err
 	}
 	return err
 }
@@ -157,7 +168,10 @@ func (l *Lock) findPathChange(ctx context.Context, w *pathTrace) error {
 		}
 		isSwitch := isSameDirectory && l.isWriter
 		if isSwitch && exists && inodes[len(inodes)-1].device == r.deepest.device {
-			holder, _ := l.findOtherHolder(ctx, r.getInodeName(inodes[len(inodes)-1])) // A silent daemon shows none.
+			holder, err := l.findOtherHolder(ctx, r.getInodeName(inodes[len(inodes)-1]))
+			if err != nil {
+				return errHoldersUnknown
+			}
 			isSwitch = holder == nil
 		}
 		if isSwitch {
@@ -176,9 +190,10 @@ func (l *Lock) findPathChange(ctx context.Context, w *pathTrace) error {
 		if holder != nil {
 			return fmt.Errorf("%w: after a rename, process %d on node %d also holds the file of %q, in %v",
 				ErrPathChanged, holder.PID, holder.Node, w.typedPath, holder.Mode)
-		} else if err == nil {
-			l.watch.clearedNames = append(l.watch.clearedNames, name)
+		} else if err != nil {
+			return errHoldersUnknown
 		}
+		l.watch.clearedNames = append(l.watch.clearedNames, name)
 	}
 	return nil
 }
@@ -224,22 +239,37 @@ func (l *Lock) findOtherHolder(ctx context.Context, name Name) (*loftlock.LockEn
 func (l *Lock) listOtherHolders(ctx context.Context, name Name) ([]loftlock.LockEntry, error) {
 	last := l.locks[len(l.locks)-1]
 	dump, err := l.client.GetLocks(ctx, name.Resource(last.Kind()))
+	if err != nil {
+		return nil, err
+	}
+	if !linksearch.HasAllHolders(dump) || !linksearch.HasLocalHolders(dump, l.client.Node()) {
+		// A request has a silent master replaced, and the next one can grant what the silent node cannot conflict with.
+		probe, err := l.client.TryLock(ctx, name.Resource(last.Kind()), last.Mode(), loftlock.IgnoreWaiters())
+		if err == nil {
+			return nil, probe.Unlock(ctx)
+		}
+		return nil, err
+	}
 	holders := slices.DeleteFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
 		return !holder.Mode.ConflictsWith(last.Mode()) || l.isOwnGrant(name, holder.Sequence) ||
 			linksearch.IsEnclosingHolder(name.Name, holder.Sequence, holder.Node, holder.PID) ||
 			l.resolution.IsOnMount() && holder.Node == l.client.Node() && int(holder.PID) == principal.GetPID() // its own flock(2)
 	})
-	if len(holders) == 0 || !l.resolution.exists {
-		return holders, err
+	// A caller that came after the rename holds the new path while it waits for this lock's entry or inode.
+	for _, held := range l.resolution.Names {
+		isEntry := strings.HasPrefix(held.Name, l.resolution.volume.prefix+"entry/")
+		if len(holders) == 0 || !l.resolution.exists || !isEntry && held != l.resolution.inodeName {
+			continue
+		}
+		own, err := l.client.GetLocks(ctx, held.Resource(last.Kind()))
+		if err != nil || own.DemotedNode != 0 && own.DemotedNode == own.MasterNode {
+			return nil, cmp.Or(err, errHoldersUnknown)
+		}
+		holders = slices.DeleteFunc(holders, func(holder loftlock.LockEntry) bool {
+			return slices.ContainsFunc(own.Waiting, func(waiter loftlock.LockEntry) bool { return waiter.Node == holder.Node && waiter.PID == holder.PID })
+		})
 	}
-	// A caller that came after the rename holds the new path while it waits for this lock's inode.
-	own, err := l.client.GetLocks(ctx, l.resolution.inodeName.Resource(last.Kind()))
-	if err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(holders, func(holder loftlock.LockEntry) bool {
-		return slices.ContainsFunc(own.Waiting, func(waiter loftlock.LockEntry) bool { return waiter.Node == holder.Node && waiter.PID == holder.PID })
-	}), nil
+	return holders, nil
 }
 
 func (l *Lock) isOwnGrant(name Name, sequence uint64) bool {

@@ -7,8 +7,10 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
@@ -22,6 +24,7 @@ func TestPathChanges(t *testing.T) {
 		"LockedLinkIsSwitched":     testLockedLinkIsSwitched,
 		"CoveredChanges":           testCoveredChanges,
 		"WaiterForNewPath":         testWaiterForNewPath,
+		"WaiterForEntry":           testWaiterBelowRenamedDirectory,
 		"Run":                      testRunReportsPathChange,
 		"MissingFilesSharePin":     testMissingFilesSharePin,
 	} {
@@ -32,8 +35,8 @@ func TestPathChanges(t *testing.T) {
 // expectPathChange releases lock, which must report a change.
 func (f *fixture) expectPathChange(lock *pathlock.Lock) {
 	f.Helper()
-	// A check that the daemon does not answer within 1 s finds nothing.
-	clustertest.WaitUntil(f.T, "the lock reports the change", func() bool { return lock.CheckPath(f.ctx) != nil })
+	// A check that the daemon does not answer within 1 s has another error.
+	clustertest.WaitUntil(f.T, "the lock reports the change", func() bool { return errors.Is(lock.CheckPath(f.ctx), pathlock.ErrPathChanged) })
 	if isValid, err := lock.Valid(), lock.Unlock(f.ctx); isValid || !errors.Is(err, pathlock.ErrPathChanged) {
 		f.Errorf("Valid = %v and Unlock = %v, expected false and ErrPathChanged", isValid, err)
 	}
@@ -43,7 +46,7 @@ func testFileIsMovedToLockedPath(f *fixture) {
 	first := f.holdPath("b/comp", loftlock.EX)
 	second, err := pathlock.Acquire(f.ctx, f.second, loftlock.File{Path: "a/missing"}, loftlock.Write, loftlock.EX)
 	f.requireSuccess(err, os.Rename("b/comp", "a/missing"))
-	clustertest.WaitUntil(f.T, "the second lock reports the change", func() bool { return second.CheckPath(f.ctx) != nil })
+	clustertest.WaitUntil(f.T, "the second lock reports the change", func() bool { return errors.Is(second.CheckPath(f.ctx), pathlock.ErrPathChanged) })
 	f.expectPathChange(first)
 	f.expectPathChange(second)
 	f.expectConflict("a/missing", false)
@@ -75,6 +78,30 @@ func testLockedLinkIsSwitched(f *fixture) {
 	f.requireSuccess(other.Unlock(f.ctx))
 }
 
+// waitForCheck returns the first result of CheckPath that the daemon has answered in time.
+func (f *fixture) waitForCheck(lock *pathlock.Lock) (err error) {
+	clustertest.WaitUntil(f.T, "the daemon answers", func() bool {
+		err = lock.CheckPath(f.ctx)
+		return !errors.Is(err, loftlock.ErrUnavailable)
+	})
+	return err
+}
+
+func TestRenameBesideSilentDaemonIsReported(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3, FailureTimeout: 5 * time.Minute})
+	f := newFixture(t, cluster)
+	lock := f.holdPath("a/missing", loftlock.EX)
+	_, err := pathlock.Acquire(f.ctx, f.second, loftlock.File{Path: "b/comp"}, loftlock.Write, loftlock.EX)
+	f.requireSuccess(err, os.Rename("b/comp", "a/missing"), cluster.PauseNode(1))
+	isValid, released := lock.Valid(), make(chan error, 1)
+	go func() { released <- lock.Unlock(f.ctx) }()
+	time.Sleep(1200 * time.Millisecond) // The release's first query times out.
+	f.requireSuccess(cluster.ResumeNode(1))
+	if err := <-released; isValid || !errors.Is(err, pathlock.ErrPathChanged) {
+		t.Errorf("Valid = %v and Unlock = %v, expected false and ErrPathChanged", isValid, err)
+	}
+}
+
 func testCoveredChanges(f *fixture) {
 	final, temporary := f.holdPath("a/missing", loftlock.EX), f.holdPath("b/comp", loftlock.EX)
 	for index, change := range []func() error{
@@ -83,7 +110,7 @@ func testCoveredChanges(f *fixture) {
 		func() error { return errors.Join(createFile("b/new"), os.Rename("b/new", "a/missing")) },
 		func() error { return errors.Join(os.Chdir("/"), os.Rename(f.root+"/a", f.root+"/c")) },
 	} {
-		if err := errors.Join(change(), final.CheckPath(f.ctx), temporary.CheckPath(f.ctx)); err != nil {
+		if err := errors.Join(change(), f.waitForCheck(final), f.waitForCheck(temporary)); err != nil {
 			f.Errorf("change %d: %v", index, err)
 		}
 	}
@@ -104,6 +131,22 @@ func testWaiterForNewPath(f *fixture) {
 	}()
 	clustertest.WaitUntil(f.T, "the second caller waits for the inode", func() bool {
 		dump, _ := f.first.GetLocks(f.ctx, resolution.Names[len(resolution.Names)-1].Resource(loftlock.Write))
+		return len(dump.Waiting) > 0
+	})
+	f.requireSuccess(holder.Unlock(f.ctx), <-result)
+}
+
+func testWaiterBelowRenamedDirectory(f *fixture) {
+	holder := f.holdPath("b/comp", loftlock.EX)
+	resolution, err := pathlock.Resolve(f.ctx, loftlock.File{Path: "b/comp"})
+	f.requireSuccess(err, os.Rename("b", "c"))
+	result := make(chan error, 1)
+	go func() {
+		_, err := pathlock.Acquire(f.ctx, f.second, loftlock.File{Path: f.root + "/c/comp"}, loftlock.Write, loftlock.EX)
+		result <- err
+	}()
+	clustertest.WaitUntil(f.T, "the second caller waits for the entry", func() bool {
+		dump, _ := f.first.GetLocks(f.ctx, resolution.Names[len(resolution.Names)-2].Resource(loftlock.Write))
 		return len(dump.Waiting) > 0
 	})
 	f.requireSuccess(holder.Unlock(f.ctx), <-result)
@@ -162,4 +205,21 @@ func TestDumpMarksAnAgeThatCountsFromARestart(t *testing.T) {
 	clustertest.WaitUntil(t, "the dump has an unmarked holder", func() bool { return hasHolder(false) })
 	f.requireSuccess(cluster.KillNode(1), cluster.StartNode(1))
 	clustertest.WaitUntil(t, "the dump has a marked holder", func() bool { return hasHolder(true) })
+}
+
+// journal/bug-rename-is-not-reported.md
+func TestLargeSetReportsRenameOfItsLastFile(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected ErrPathChanged")
+	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
+	members := make([]pathlock.Member, 300)
+	for index := range members {
+		members[index] = pathlock.Member{File: loftlock.File{Path: fmt.Sprint("b/frame.", index)}, Mode: loftlock.EX}
+		f.requireSuccess(createFile(members[index].File.Path))
+	}
+	f.holdPath("a/missing", loftlock.EX)
+	set, err := pathlock.LockAll(f.ctx, f.second, members)
+	f.requireSuccess(err, os.Rename("b/frame.299", "a/missing"))
+	if err := set.Unlock(f.ctx); !errors.Is(err, pathlock.ErrPathChanged) {
+		t.Errorf("Unlock = %v, expected ErrPathChanged", err)
+	}
 }

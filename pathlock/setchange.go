@@ -13,6 +13,7 @@ const checkTimeoutPerFile = time.Millisecond
 
 // checkPathsForRelease returns the errors of Lock.checkPath, which it calls only for the files that may have one.
 func (s *Set) checkPathsForRelease(ctx context.Context) error {
+	unlimited := ctx
 	ctx, cancel := context.WithTimeout(ctx, holderQueryTimeout+time.Duration(len(s.files))*checkTimeoutPerFile)
 	defer cancel()
 	isChanged, newFiles := make([]bool, len(s.files)), make([]inode, len(s.files))
@@ -27,10 +28,14 @@ func (s *Set) checkPathsForRelease(ctx context.Context) error {
 	}
 	areNewFilesFree, errs := s.areFilesFree(ctx, newFiles), make([]error, len(s.files))
 	_ = forEachConcurrently(len(s.files), func(_ *directoryCache, index int) error { // errs has the results.
-		if isChanged[index] && (newFiles[index].number == 0 || !areNewFilesFree) {
-			errs[index] = s.files[index].checkPath(ctx, true)
+		switch file := s.files[index]; {
+		case !isChanged[index] || newFiles[index].number != 0 && areNewFilesFree:
+		case !file.resolution.IsOnMount():
+			errs[index] = file.checkPath(unlimited, true)
+		case ctx.Err() == nil:
+			errs[index] = file.checkPath(ctx, true)
 		}
-		return ctx.Err()
+		return unlimited.Err()
 	})
 	return summarizeErrors(errs)
 }

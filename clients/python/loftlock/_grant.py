@@ -13,7 +13,7 @@ from ._clock import compute_deadline
 from ._coherence import RecordLockIndex, flush_file
 from ._connection import CANCEL_TIMEOUT, TRY_TIMEOUT, Connection
 from ._directory import publish_entry
-from ._errors import LoftlockError, PathChangedError, SuspendedError, Timeout
+from ._errors import LoftlockError, PathChangedError, SuspendedError, Timeout, UnavailableError
 from ._handle import Handle, discard_handles, wait_or_cancel
 from ._interrupts import mutex
 from ._path import Resolution, ResourceName
@@ -172,8 +172,12 @@ class Grant:
         """Whether the lock protects its resource now. It can become true after a suspension.
 
         For a file lock this calls lstat, and after a rename it asks the daemon for at most 1 s.
+        It is false while a silent node may then hide another holder.
         """
-        return not self._find_path_change() and self._has_lease()
+        try:
+            return not self._find_path_change() and self._has_lease()
+        except UnavailableError:
+            return False
 
     def _has_lease(self) -> bool:
         return self._connection.refresh_lease() and not self._primary.is_released
@@ -182,7 +186,7 @@ class Grant:
         if not (watch := self._watch) or not self._has_lease():
             return ""
         if names := watch.list_unheld_names(self.mode.covers(Mode.CW)):
-            run_steps(self._check_other_holders(watch, names))
+            run_steps(self._check_other_holders(watch, names, is_release=False))
         return watch.change or watch.link_switch
 
     def _list_sequences(self, names: list[ResourceName]) -> list[tuple[bytes, int]]:
@@ -190,11 +194,15 @@ class Grant:
         pairs = zip(self._resolution.names, self._handles)
         return [(name.name, handle.sequence) for name, handle in pairs if name in names]
 
-    def _check_other_holders(self, watch: PathWatch, names: list[ResourceName]) -> Steps[None]:
+    def _check_other_holders(
+        self, watch: PathWatch, names: list[ResourceName], is_release: bool
+    ) -> Steps[None]:
         with mutex:
             grants = cast("list[Grant]", [grant for grant, _ in self._connection.list_holds()])
         own_grants = {pair for grant in grants for pair in grant._list_sequences(names)}
-        yield from watch.check_other_holders(self._connection, names, self.mode, own_grants)
+        yield from watch.check_other_holders(
+            self._connection, names, self.mode, own_grants, is_release
+        )
 
     def _check_path_before_release(self, may_wait: bool) -> Steps[str]:
         if not (watch := self._watch):
@@ -209,11 +217,11 @@ class Grant:
             call = self._options.create_call(functools.partial(list_names, includes_mounts=True))
             names = yield OptionalCall(call, _MOUNT_CHECK_TIMEOUT)
         if names and may_wait and is_held:
-            yield from self._check_other_holders(watch, names)
+            yield from self._check_other_holders(watch, names, is_release=True)
         return watch.change
 
     def check_valid(self) -> None:
-        """Raise NotHeldError, LockLostError or SuspendedError unless `is_valid`."""
+        """Raise NotHeldError, LockLostError, SuspendedError or UnavailableError if not valid."""
         if change := self._find_path_change():
             raise PathChangedError(change)
         if not self._has_lease():

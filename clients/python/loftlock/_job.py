@@ -8,6 +8,7 @@ from typing import Any, NamedTuple, Protocol
 
 from ._client import create_locks_command, request_admin
 from ._connection import Connection
+from ._dumps import has_local_holders
 from ._errors import DeadlockError, Timeout, UnavailableError
 from ._nameset import RANK_ABSOLUTE, NameSet, get_rank
 from ._path import Resolution
@@ -122,10 +123,7 @@ def query_relatives(hold: Requester, member: Member) -> Steps[Relatives]:
         for e in local
         if (pid := e["pid"]) and pid in (own_pid, *(ancestry["ancestors"] or ()))
     ]
-    # A partial copy names this node if it lacks its locks. One without a sequence has no process.
-    is_complete = dump.get("demoted_node") not in (dump["master_node"], connection.node)
-    is_complete = is_complete and all(entry.get("sequence") for entry in local)
-    return Relatives(holders, dump.get("waiting") or [], is_complete)
+    return Relatives(holders, dump.get("waiting") or [], has_local_holders(dump, connection.node))
 
 
 def is_in_job() -> bool:

@@ -8,7 +8,9 @@ from typing import Any
 
 from ._client import create_locks_command, is_enclosing_holder, request_admin
 from ._connection import Connection
+from ._dumps import has_all_holders, has_local_holders
 from ._errors import ConnectionClosedError, UnavailableError
+from ._handle import LockRequest
 from ._interrupts import reraise_interrupt
 from ._path import (
     Resolution,
@@ -19,10 +21,12 @@ from ._path import (
 from ._request import Request
 from ._resource import Kind, Mode, clean_path
 from ._steps import Steps, Wait
+from ._wire import FLAG_IGNORE_WAITERS, FLAG_TRY, encode_target
 
-_QUERY_TIMEOUT = 1.0  # in all, so that no check waits for a daemon that restarts
+_QUERY_TIMEOUT = 1.0  # in all, so that only a release waits for a daemon that restarts
 # A caller that is between two of its names looks like a holder. One that stays this long is one.
 _CONFIRMATION_DELAY = 0.1
+_UNKNOWN_HOLDERS = "the locked path or file has changed, and a silent node may hide another holder"
 
 
 class PathWatch:
@@ -100,40 +104,88 @@ class PathWatch:
         names: list[ResourceName],
         mode: Mode,
         own_grants: set[tuple[bytes, int]],
+        is_release: bool,
     ) -> Steps[None]:
-        """Set `change` if one of `names` has a conflicting holder that is not in `own_grants`."""
-        deadline = time.monotonic() + _QUERY_TIMEOUT
+        """Set `change` if one of `names` has a conflicting holder that is not in `own_grants`.
+
+        While the holders are unknown, a release waits, and another check raises UnavailableError.
+        """
+        while True:
+            try:
+                yield from self._query_other_holders(connection, names, mode, own_grants)
+            except ConnectionClosedError:
+                pass  # The lock is lost.
+            except UnavailableError:
+                if not (is_release or self.change):
+                    raise
+                # A mount refuses the changes that give two holders.
+                if not (self.change or self._resolution.volume.loftlock_mountpoint):
+                    yield Wait(connection, Request(), time.monotonic() + _CONFIRMATION_DELAY)
+                    continue
+            return
+
+    def _query_other_holders(
+        self,
+        connection: Connection,
+        names: list[ResourceName],
+        mode: Mode,
+        own_grants: set[tuple[bytes, int]],
+    ) -> Steps[None]:
+        deadline, resolution = time.monotonic() + _QUERY_TIMEOUT, self._resolution
 
         def request_dump(name: ResourceName) -> Steps[dict[str, Any]]:
+            connection.check_open()
             command = create_locks_command(name.lockspace, name.name, self._kind)
             return request_admin(connection, command, max(deadline - time.monotonic(), 0))
 
         def list_holders(name: ResourceName) -> Steps[set[tuple[int, int, int]]]:
+            dump = yield from request_dump(name)
+            if not (has_all_holders(dump) and has_local_holders(dump, connection.node)):
+                yield from self._probe_name(connection, name, mode, deadline)
+                return set()
             holders = {
                 (holder["pid"], holder["node"], holder.get("sequence", 0))
-                for holder in (yield from request_dump(name))["granted"]
+                for holder in dump["granted"]
                 if Mode.parse(holder["mode"]).conflicts_with(mode)
                 and (name.name, holder.get("sequence")) not in own_grants
                 and not is_enclosing_holder(name.name, holder)
             }
-            if self._resolution.volume.loftlock_mountpoint:  # The process may have a flock(2) too.
+            if resolution.volume.loftlock_mountpoint:  # The process may have a flock(2) too.
                 holders = {h for h in holders if h[:2] != (os.getpid(), connection.node)}
-            if not (holders and self._resolution.file):
-                return holders
-            # A caller that came after the rename holds the new path while it waits for our inode.
-            own_dump = yield from request_dump(self._get_inode_name(self._resolution.file))
-            waiters = {(waiter["pid"], waiter["node"]) for waiter in own_dump["waiting"]}
-            return {holder for holder in holders if holder[:2] not in waiters}
+            # A caller that came after the rename holds the new path while it waits for our entry
+            # or inode.
+            prefixes = tuple(resolution.volume.prefix + family for family in (b"entry/", b"flock/"))
+            for held in resolution.names:
+                if holders and resolution.file and held.name.startswith(prefixes):
+                    own_dump = yield from request_dump(held)
+                    if own_dump.get("demoted_node") == own_dump["master_node"]:
+                        raise UnavailableError(_UNKNOWN_HOLDERS)
+                    waiters = {(waiter["pid"], waiter["node"]) for waiter in own_dump["waiting"]}
+                    holders = {holder for holder in holders if holder[:2] not in waiters}
+            return holders
 
+        for name in names:
+            if holders := (yield from list_holders(name)):
+                yield Wait(connection, Request(), time.monotonic() + _CONFIRMATION_DELAY)
+                holders &= yield from list_holders(name)
+            for pid, node, _ in holders:
+                path = os.fsdecode(resolution.traces[0].typed_path)
+                holder = f"process {pid} on node {node}"
+                self._report_change(f"after a rename, {holder} also holds the file of {path!r}")
+            self._cleared_names.add(name)
+
+    def _probe_name(
+        self, connection: Connection, name: ResourceName, mode: Mode, deadline: float
+    ) -> Steps[None]:
+        """Raise UnavailableError unless a try-lock of `name` succeeds.
+
+        A request has a silent master replaced, whose successor can grant most of them.
+        """
+        probe = LockRequest(connection, os.fsdecode(name.name), [mode])
         try:
-            for name in names:
-                if holders := (yield from list_holders(name)):
-                    yield Wait(connection, Request(), time.monotonic() + _CONFIRMATION_DELAY)
-                    holders &= yield from list_holders(name)
-                for pid, node, _ in holders:
-                    path = os.fsdecode(self._resolution.traces[0].typed_path)
-                    holder = f"process {pid} on node {node}"
-                    self._report_change(f"after a rename, {holder} also holds the file of {path!r}")
-                self._cleared_names.add(name)
-        except (UnavailableError, ConnectionClosedError):
-            pass  # The next check asks again.
+            target = encode_target({self._kind: mode}, name.lockspace, name.name)
+            probe.send(0, FLAG_TRY | FLAG_IGNORE_WAITERS, target)
+            if not (yield Wait(connection, probe, deadline)) or not probe.handles:
+                raise UnavailableError(_UNKNOWN_HOLDERS)
+        finally:
+            probe.abandon()

@@ -347,7 +347,11 @@ class SetGrant(Grant):
 
     def _check_paths(self, is_release: bool) -> Steps[str]:
         """Apply a PathWatch to the files that have changed, and return the first change."""
-        if self._path_change or not self._files or not self._connection.is_connected:
+        # The lookups of a Loftlock mount wait while no daemon runs.
+        is_blocked = not self._connection.is_connected and any(
+            file.template.volume.loftlock_mountpoint for file in self._files
+        )
+        if self._path_change or not self._files or is_blocked or self._connection.close_reason:
             return self._path_change
         timeout = _CHECK_TIMEOUT + len(self._files) * _TIMEOUT_PER_MEMBER
         call = OptionalCall(self._options.create_call(self._list_changed_files), timeout)
@@ -361,7 +365,7 @@ class SetGrant(Grant):
             list_names = functools.partial(watch.list_unheld_names, file.mode.covers(Mode.CW), True)
             names = yield OptionalCall(self._options.create_call(list_names), _CHECK_TIMEOUT)
             if names := [name for name in names or () if self._get_mode(name) == Mode.NL]:
-                yield from self._check_other_holders(watch, names)
+                yield from self._check_other_holders(watch, names, is_release)
             self._path_change, link_switch = watch.change, link_switch or watch.link_switch
             if watch.change:
                 break
@@ -404,8 +408,9 @@ class SetGrant(Grant):
         try:
             batch = probes.send_batch(sorted_keys, modes, FLAG_IGNORE_WAITERS)
             yield Wait(self._connection, batch, time.monotonic() + TRY_TIMEOUT)
-            with mutex:
-                held_keys = {sorted_keys[i - batch.ids.start] for i in batch.failures}
+            with mutex:  # A try-lock without an answer shows nothing.
+                granted_ids = {request_id for request_id, _, _ in batch.grants.values()}
+            held_keys = {key for i, key in zip(batch.ids, sorted_keys) if i not in granted_ids}
         except BaseException:
             probes.abandon()
             raise

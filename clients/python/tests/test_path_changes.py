@@ -10,10 +10,25 @@ import unittest
 from pathlib import Path
 from unittest import mock
 
-from loftlock import AsyncFileLock, FileLock, MultiLock, PathChangedError
+from loftlock import (
+    AsyncFileLock,
+    FileLock,
+    MultiLock,
+    PathChangedError,
+    UnavailableError,
+    _pathchange,
+)
 
 from .support import ClusterTestCase, wait_until
 from .test_trees import pretend_mount
+
+
+def has_changed_path(lock):
+    try:
+        lock.grant.check_valid()
+    except (PathChangedError, UnavailableError) as error:
+        return isinstance(error, PathChangedError)
+    return False
 
 
 class PathChangeTest(ClusterTestCase):
@@ -94,16 +109,37 @@ class PathChangeTest(ClusterTestCase):
     def test_file_moved_to_locked_path_is_reported_to_both(self):
         locks = [self.hold_path("b/comp", self.first), self.hold_path("a/missing", self.second)]
         os.rename("b/comp", "a/missing")
-        # A check that the daemon does not answer within 1 s finds nothing.
-        wait_until(lambda: not any(lock.grant.is_valid for lock in locks), "both are invalid")
+        wait_until(lambda: all(map(has_changed_path, locks)), "both report the change")
         for lock in locks:
             self.assertRaisesRegex(PathChangedError, "after a rename", lock.release)
+
+    def test_rename_beside_incomplete_dumps_is_reported(self):
+        request_admin, partial_counts = _pathchange.request_admin, [0]
+
+        def request_partial_dump(*arguments):
+            dump = yield from request_admin(*arguments)
+            partial_counts[0] -= 1
+            partial = {"granted": [], "demoted_node": 9, "omitted_count": 1}
+            return {**dump, **partial} if partial_counts[0] >= 0 else dump
+
+        lock, other = self.hold_path("a/missing", self.first), self.hold_path("b/comp", self.second)
+        os.rename("b/comp", "a/missing")
+        with mock.patch.object(_pathchange, "request_admin", request_partial_dump):
+            partial_counts[0] = 4
+            self.assertFalse(lock.grant.is_valid)
+            self.assertRaises(UnavailableError, lock.grant.check_valid)
+            self.assertRaisesRegex(PathChangedError, "after a rename", lock.release)
+            other.release()
+            with FileLock("a/new", client=self.first) as writer:
+                Path("a/new").touch()
+                partial_counts[0] = 10**6
+                wait_until(lambda: writer.grant.is_valid, "a try-lock shows no other holder")
 
     def test_covered_changes_are_not_reported(self):
         with FileLock("a/new", client=self.first) as final, FileLock("b/comp", client=self.first):
             for source in ("b/comp", "a/comp"):
                 os.rename(source, "a/new")
-                self.assertTrue(final.grant.is_valid)
+                wait_until(lambda: final.grant.is_valid, "the daemon answers within 1 s")
             os.rename("a", "c")
 
     def list_pins(self):
