@@ -2,7 +2,7 @@
 
 **Found by** model-made tests.
 
-**Symptom.** While a publish had moved the old entries away, `mkdir` or `open(O_CREAT)` below a missing directory, and `truncate`, `unlink`, `rename` and `link` of a missing file failed at once. `bind` failed with `ESTALE`.
+**Symptom.** While a publish had moved the old entries away, `mkdir` or `open(O_CREAT)` below a missing directory, and `truncate`, `unlink`, `rename` and `link` of a missing file failed at once, as did an `open` with `O_NOFOLLOW`. `bind` failed with `ESTALE`.
 
 **Cause.** The mount left each change to wait in its own request, which Linux never sends after a failed lookup. Linux does not repeat `bind` after `ESTALE`.
 

@@ -12,7 +12,7 @@ import (
 
 // A name can be missing because the holder of an enforced lock is replacing it. Its lookup cannot wait, since the kernel
 // has locked the directory, and ESTALE does not restart a revalidation. So it reports a link to the name itself, and the
-// caller waits while it reads that link. A change that would not follow the link is restarted instead.
+// caller waits while it reads that link. A change or an open that would not follow the link is restarted instead.
 
 // repeatedLookupTimeout is how long the next enforced lock waits for a caller that has read a retry link. No request ends
 // a stat, and a slower caller only waits again.
@@ -119,8 +119,8 @@ func (l enforcedLookup) findName(state callState) fuse.Status {
 		return fuse.ENOENT
 	case isConflict && described.followsLinks:
 		return l.reportWait(conflict)
-	case isConflict && described.isChange:
-		return toStatus(l.restartChange(conflict))
+	case isConflict && (described.isChange || described.isOpen):
+		return toStatus(l.restartCall(conflict))
 	case isConflict:
 		return fuse.ENOENT
 	case err != nil:
@@ -166,8 +166,8 @@ func (fs *fileSystem) hasCachedAccess(name entryName) bool {
 	return hold != nil || fs.passthrough.usesPassthrough()
 }
 
-// restartChange returns the error for a change that does not follow links, and whose path has a missing name.
-func (l enforcedLookup) restartChange(conflict *accesslock.ConflictError) error {
+// restartCall returns the error for a change or an open that does not follow links, and whose path has a missing name.
+func (l enforcedLookup) restartCall(conflict *accesslock.ConflictError) error {
 	if err := l.takeInterruption(); err != nil {
 		return err
 	}

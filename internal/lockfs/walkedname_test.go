@@ -135,6 +135,7 @@ func testChangesOfMissingNamesWait(f *fixture) {
 		calls := []func() error{
 			func() error { return openAndClose(shot+"geo/created", unix.O_CREAT|unix.O_WRONLY) },
 			func() error { return openAndClose(shot+"geo/exclusive", unix.O_CREAT|unix.O_EXCL|unix.O_WRONLY) },
+			func() error { return openAndClose(shot+"a", unix.O_NOFOLLOW) },
 			func() error { return os.Mkdir(shot+"geo/geo", 0o755) },
 			func() error { return os.Mkdir(shot+"directory", 0o755) },
 			func() error { return os.Symlink("a", shot+"geo/symlink") },
