@@ -132,7 +132,12 @@ func testChangesAfterDirectoryRename(f *fixture) {
 		job.runLine(fmt.Sprintf("mkdir -p later/%[1]s-1; cd later/%[1]s-1; %s; mv ../%[1]s-1 ../%[1]s-2 && { %[3]s; }", test.name, test.before, test.after))
 		shell.runLine("$L run -n -E9 later/" + test.contended + " true; [ $? = 9 ]")
 		file := f.openFile(f.mounts[2].getPath("later/"+test.contended), os.O_RDONLY)
-		f.expectError("flock of "+test.contended, tryLockFunctions["flock"](file), unix.EAGAIN)
+		var err error
+		clustertest.WaitUntil(f, "the try-lock has an answer within tryTimeout", func() bool {
+			err = tryLockFunctions["flock"](file)
+			return !errors.Is(err, errTryTimeout)
+		})
+		f.expectError("flock of "+test.contended, err, unix.EAGAIN)
 		job.finish()
 		shell.runLine("$L run -w60 later/" + test.contended + " true")
 	}
