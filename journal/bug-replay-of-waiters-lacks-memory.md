@@ -24,11 +24,10 @@ with which one long queue got its neighbors refused (`TestFullQueueLeavesItsNeig
 **Tests.** `TestReplayOfSmallGroupsWithWaitersFitsUnderCap`, `TestSmallGroupsOfTwoPredecessorsFitUnderCap`, `TestNodeThatIsFullOfWaitersReplaysThem`,
 `TestUnansweredReplaysOfHeldLocksAreLimitedByTheCap`.
 
-**Open.** A successor that is at its record limit still fails the replay of a waiter, with a retry hint. Held locks stay. That happened in one of two runs in which
-all 7 nodes of a cluster that already refused locks restarted at once: 1,409 waiters failed, on a node that ended at 81% of its cap, probably with more groups than before.
-`TestWaiterOutlastsItsReplayOnAFullSuccessor` is expected to fail.
+**Later.** A successor that was at its record limit still failed the replay of a waiter. That happened in one of two runs in which all 7 nodes of a cluster that already refused locks
+restarted at once: 1,409 waiters failed. [A reservation for the replay](bug-restart-of-full-cluster-stalls.md) has fixed it.
 
-**Attempts.** Two were built and dropped. In an engine test, a successor of 2 MiB was kept at its rebuild limit by external bytes, and failed 1,261 of 1,425 waiters.
+**Attempts.** Two others were built and dropped. In an engine test, a successor of 2 MiB was kept at its rebuild limit by external bytes, and failed 1,261 of 1,425 waiters.
 
 | Change | Result |
 |---|---|

@@ -174,7 +174,7 @@ func CheckReplayMemory(self view.Member, peers []view.Member, workerCount int, r
 	if capBytes < minBytes {
 		return fmt.Errorf("memory_cap is %v: expected at least %v for %d members", bytesize.Size(capBytes), bytesize.Size(minBytes), linkCount)
 	}
-	if limitBytes := marks.Requester; requesterBytes > limitBytes {
+	if limitBytes := marks.Requester + marks.Surplus; requesterBytes > limitBytes {
 		return fmt.Errorf("memory_cap %v holds %d bytes of the clients' locks, which take %d: drain the node before the restart",
 			bytesize.Size(capBytes), limitBytes, requesterBytes)
 	}

@@ -129,6 +129,7 @@ func (d *Daemon) applyView(next *view.View) {
 	d.engine, d.view = created, next
 	d.scheduler.pressure = created
 	d.restoreSeals(self)
+	d.engine.ReserveReplayMemory(d.memoryRecord.inheritedBytes)
 	d.engine.SetPolicyPaused(d.isPolicyPaused)
 	d.mesh.Start(d.engine, self, next)
 	d.numberGate.open(d.getNode())

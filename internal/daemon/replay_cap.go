@@ -22,6 +22,8 @@ const (
 type memoryRecord struct {
 	Incarnation              uint64
 	CapBytes, RequesterBytes int64
+	// ReplayBytes is RequesterBytes with the replays of the waiters.
+	ReplayBytes int64 `json:",omitempty"`
 	// ClusterBytes is the usage of all servers.
 	ClusterBytes int64 `json:",omitempty"`
 	// PeerCaps describes the other servers. So do PeerRacks and PeerSites, unless they are empty.
@@ -30,6 +32,8 @@ type memoryRecord struct {
 	WorkerCapacity       int      `json:",omitempty"`
 	// epoch is that of the view with the peers.
 	epoch uint32
+	// inheritedBytes is the ReplayBytes of the previous daemon.
+	inheritedBytes int64
 }
 
 func (r *memoryRecord) setPeers(current *view.View, ownNode uint32) {
@@ -65,7 +69,7 @@ func (d *Daemon) recordMemoryUsage(isFinal bool) {
 		next.setPeers(d.view, d.getNode())
 		last.epoch, hasOtherPeers = next.epoch, !slices.Equal(next.listPeers(), last.listPeers())
 	}
-	next.ClusterBytes = d.engine.GetClusterUsedBytes()
+	next.ReplayBytes, next.ClusterBytes = d.engine.CountReplayBytes(), d.engine.GetClusterUsedBytes()
 	changeBytes := max(next.RequesterBytes-last.RequesterBytes, last.RequesterBytes-next.RequesterBytes)
 	clusterChangeBytes := max(next.ClusterBytes-last.ClusterBytes, last.ClusterBytes-next.ClusterBytes)
 	if isFinal || hasOtherPeers || next.CapBytes != last.CapBytes || next.WorkerCapacity != last.WorkerCapacity ||
@@ -81,12 +85,15 @@ func (d *Daemon) keepCapForReplay() {
 	var previous memoryRecord
 	content, _ := os.ReadFile(d.config.Socket.Path + memoryRecordSuffix) // Without it, the configured cap applies.
 	capBytes := d.capBytes.Load()
-	if json.Unmarshal(content, &previous) != nil || capBytes >= previous.CapBytes ||
-		!slices.Contains(d.registry.ListReplaceableIncarnations(), previous.Incarnation) {
+	if json.Unmarshal(content, &previous) != nil {
 		return
 	}
 	if !d.expectsResumptions() {
-		previous.RequesterBytes = 0
+		previous.RequesterBytes, previous.ReplayBytes = 0, 0
+	}
+	d.memoryRecord.inheritedBytes = max(previous.ReplayBytes, previous.RequesterBytes)
+	if capBytes >= previous.CapBytes || !slices.Contains(d.registry.ListReplaceableIncarnations(), previous.Incarnation) {
+		return
 	}
 	self := view.Member{CapBytes: capBytes, Role: d.config.Role, Rack: d.config.Rack, Site: d.config.Site}
 	if err := CheckLoweredCap(self, previous.listPeers(), previous.WorkerCapacity, previous.RequesterBytes, previous.ClusterBytes); err != nil {

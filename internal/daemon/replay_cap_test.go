@@ -30,6 +30,11 @@ func TestReplayMemoryDependsOnTheRole(t *testing.T) {
 	}
 }
 
+func TestReplayMayUseTheSurplusOfALargeServer(t *testing.T) {
+	peers := []view.Member{{ID: 1, CapBytes: 16 << 20}, {ID: 2, CapBytes: 16 << 20}}
+	checkError(t, CheckReplayMemory(view.Member{ID: 3, CapBytes: 128 << 20}, peers, 0, 64<<20))
+}
+
 func TestLoweredCapMustHoldTheServersUsage(t *testing.T) {
 	peers := []view.Member{{CapBytes: 32 << 20}, {CapBytes: 32 << 20}}
 	for clusterBytes, isAccepted := range map[int64]bool{20 << 20: true, 40 << 20: false} {

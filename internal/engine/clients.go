@@ -75,6 +75,12 @@ func (e *Engine) ListLocks(cursor int, filter *wire.LockFilter, collector reques
 	return e.requester.Inspector.ListLocks(cursor, filter, collector)
 }
 
+// CountReplayBytes returns the argument of the successor's ReserveReplayMemory.
+func (e *Engine) CountReplayBytes() int64 { return e.requester.Replayer.CountReplayBytes() }
+
+// ReserveReplayMemory keeps bytes free for the clients' replays. It is called before the engine's first input.
+func (e *Engine) ReserveReplayMemory(bytes int64) { e.requester.Replayer.Reserve(bytes) }
+
 // FinishReplay says that each client of the node's predecessor has ended its replay or has exited.
 func (e *Engine) FinishReplay() { e.requester.Replayer.Finish() }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
-	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -173,9 +172,8 @@ func TestNodeThatIsFullOfWaitersReplaysThem(t *testing.T) {
 	c.replayRecorded(successorIndex, &recorded)
 }
 
-// The external bytes stand for the groups of other restarted nodes, which can fill a successor before it gets its waiters.
+// The external bytes stand for the groups of other restarted nodes, which take all that a successor has not reserved.
 func TestWaiterOutlastsItsReplayOnAFullSuccessor(t *testing.T) {
-	knownissue.ExpectFailure(t, "node 2 is at the admission watermark")
 	c := newTestCluster(t, 2, 2<<20, firstNodeMasters)
 	var recorded recordedRequests
 	c.lockAndRecord(0, "name", resource.EX, new(recordedRequests))
@@ -183,7 +181,8 @@ func TestWaiterOutlastsItsReplayOnAFullSuccessor(t *testing.T) {
 	successorIndex := c.replaceNode(1)
 	c.advanceTime(time.Second)
 	successor := c.engines[successorIndex]
-	successor.SetExternalBytes(successor.node.Memory.Records - successor.node.Memory.GetUsedBytes())
+	successor.ReserveReplayMemory(c.engines[1].CountReplayBytes())
+	successor.SetExternalBytes(successor.node.Memory.Records - successor.node.GetLoadMetrics().UsedBytes)
 	c.send(successorIndex, recorded.queued[0])
 	successor.SetExternalBytes(0)
 	successor.FinishReplay()

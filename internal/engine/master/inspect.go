@@ -54,7 +54,7 @@ func (m *Master) CheckAccounting() error {
 	for _, current := range m.transitions {
 		incomingCells += current.reservedCells
 	}
-	if masteredCells != m.Memory.MasteredCells || incomingCells != m.Memory.IncomingCells {
+	if masteredCells != m.Memory.MasteredCells || incomingCells+m.Memory.ReplayCells != m.Memory.IncomingCells {
 		return fmt.Errorf("the master has %d cells and %d incoming ones, but counts %d and %d",
 			masteredCells, incomingCells, m.Memory.MasteredCells, m.Memory.IncomingCells)
 	}

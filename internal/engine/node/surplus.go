@@ -22,7 +22,7 @@ func (n *Node) updateSurplus() {
 	}
 	// RequesterCells includes the keys that mastered groups share.
 	ownBytes := min(store.ToBytes(memory.RequesterCells)+memory.GetBufferBytes(), memory.GetUsedBytes()-store.ToBytes(memory.MasteredCells))
-	state.usedBytes = min(max(ownBytes, 0), memory.Surplus)
+	state.usedBytes = min(max(ownBytes, 0)+store.ToBytes(memory.ReplayCells), memory.Surplus)
 	memory.Shed, memory.Admission = state.watermarks.Shed+state.usedBytes, state.watermarks.Admission+state.usedBytes
 	memory.Requester = state.watermarks.Requester + state.usedBytes
 }

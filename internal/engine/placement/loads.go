@@ -29,7 +29,7 @@ type nodeLoad struct {
 	member view.Member
 	// Above fullBytes, the node takes no group that another node sheds.
 	fullBytes int64
-	// isReplaying marks a successor, whose free memory is that of the locks that are yet to be replayed.
+	// isReplaying marks a successor, which takes new and orphaned groups but no migration. Its reports include the memory of its replay.
 	isReplaying bool
 	// isRemote marks a member outside the primary site, if that has a server.
 	isRemote bool
@@ -217,7 +217,7 @@ func (l *Loads) estimateScore(node *nodeLoad, goal Goal, now time.Duration) floa
 
 // ChooseTarget returns the better of two random members that may take a group
 // of the given size, or zero if there is none. It never returns excluded, and
-// returns a draining member only if all members drain and excluded is zero. It likewise avoids silent and replaying members.
+// returns a draining member only if all members drain and excluded is zero. It avoids silent members, and returns a replaying one only if excluded is zero.
 // It returns a remote member only if none of the primary site has room for the group below its shed watermark.
 func (l *Loads) ChooseTarget(goal Goal, bytes int64, excluded view.MemberID, now time.Duration) view.MemberID {
 	const candidateCount = 2
@@ -235,7 +235,7 @@ func (l *Loads) ChooseTarget(goal Goal, bytes int64, excluded view.MemberID, now
 }
 
 func (l *Loads) drawCandidate(goal Goal, bytes int64, excluded view.MemberID, now time.Duration) *nodeLoad {
-	var remote, full, replaying, silent, draining *nodeLoad
+	var remote, full, silent, draining *nodeLoad
 	areAllDraining := true
 	// A scan alone would favor the node that follows a run of full ones.
 	const randomProbeCount = 8
@@ -254,8 +254,7 @@ func (l *Loads) drawCandidate(goal Goal, bytes int64, excluded view.MemberID, no
 			draining = node
 		case node.member.IsDemoted() || slices.Contains(l.Suspects, node.member.ID):
 			silent = node
-		case node.isReplaying:
-			replaying = node
+		case node.isReplaying && excluded != 0:
 		case l.remoteCapBytes > 0 && goal != GoalHighMastery && node.reported.UsedBytes+node.sentBytes+bytes > node.fullBytes:
 			full = node
 		case node.isRemote:
@@ -270,7 +269,7 @@ func (l *Loads) drawCandidate(goal Goal, bytes int64, excluded view.MemberID, no
 	case areAllDraining:
 		return draining
 	}
-	return cmp.Or(replaying, silent)
+	return silent
 }
 
 // FindDrainingTarget returns a draining member that may take an orphan for which no other has room, or zero.

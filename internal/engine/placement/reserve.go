@@ -38,7 +38,7 @@ type Reserve struct {
 func ComputeReserve(members []view.Member, workerCount int, lostCapBytes int64) *Reserve {
 	servers := slices.DeleteFunc(slices.Clone(members), func(server view.Member) bool { return server.Successor != 0 })
 	r := &Reserve{
-		MaxEffectiveCap: math.MaxInt64, servers: servers, domains: view.ComputeDomains(servers), linkCount: len(members) + workerCount,
+		MaxEffectiveCap: math.MaxInt64, servers: servers, domains: view.ComputeDomains(servers), linkCount: countLinks(len(servers)+workerCount, len(members)-len(servers)),
 		smallestCapBytes: math.MaxInt64, failureCount: min(max(len(servers)/4, 1), 2, max(len(servers)-1, 0)),
 	}
 	for _, server := range servers {
@@ -66,6 +66,16 @@ func ComputeReserve(members []view.Member, workerCount int, lostCapBytes int64) 
 		r.MaxEffectiveCap = searchCap(r.smallestCapBytes, slices.Max(r.servingCaps), func(capBytes int64) bool { return r.computeRecords(capBytes) >= limitBytes })
 	}
 	return r
+}
+
+// countLinks leaves out the shares of the predecessors, whose links take no further message. So a restart of all nodes
+// does not lower their record limits. A pool still grows with the predecessors.
+func countLinks(runningCount, predecessorCount int) int {
+	if runningCount+predecessorCount <= maxUnpooledMemberCount {
+		return runningCount
+	}
+	const linksPerPoolPart = (minShareBytes + minPoolBytesPerLink) / minPoolBytesPerLink
+	return runningCount + (predecessorCount+linksPerPoolPart-1)/linksPerPoolPart
 }
 
 func isInReserve(server *view.Member) bool { return server.Rack != "" && server.IsDemoted() }

@@ -130,3 +130,15 @@ func TestLargerCapsLowerNoWatermarkOfASmallServer(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartOfAllLowersNoWatermark(t *testing.T) {
+	const serverCount, capBytes = 16, 2 << 20
+	members := buildMembers(slices.Repeat([]int64{capBytes}, 2*serverCount)...)
+	expected := ComputeWatermarks(capBytes, members[:serverCount])
+	for index := range serverCount {
+		members[index].Successor = members[serverCount+index].ID
+	}
+	if marks := ComputeWatermarks(capBytes, members); marks != expected {
+		t.Errorf("beside the predecessors, the watermarks are %+v, expected %+v", marks, expected)
+	}
+}

@@ -20,6 +20,9 @@ import (
 // maxBatchCount keeps a batch within one background step of its master.
 const maxBatchCount = 128
 
+// replayMarginBytes covers what the admission of a replay assumes beyond what it then takes.
+const replayMarginBytes = 4 << 10
+
 // Replayer is the part of the requester that passes its clients' replays to the masters.
 type Replayer struct {
 	*recordTable
@@ -31,6 +34,8 @@ type Replayer struct {
 	replayedMembers ReplayedMembers
 	// batchedCells is the number of cells that are reserved for the requests of batched replays.
 	batchedCells int
+	// expectedBytes is the memory that the whole replay takes, until the clients have sent it.
+	expectedBytes int64
 }
 
 func newReplayer(r *Requester) Replayer {
@@ -66,7 +71,29 @@ func (p *Replayer) checkRequest(request *wire.Request, lockCount int) error {
 // canAdmit allows more than any other record gets, so that none of those can take a replay's last memory.
 func (p *Replayer) canAdmit(cellCount int) bool {
 	memory := &p.requester.Memory
-	return memory.CanAllocate(cellCount+store.CountHeapCells(replay.Cost+replay.BatchCost), memory.Records)
+	p.updateReservation()
+	return memory.CanAllocate(cellCount+store.CountHeapCells(replay.Cost+replay.BatchCost)-memory.ReplayCells, memory.Records)
+}
+
+// CountReplayBytes returns the memory that a successor would need for the replays of the node's clients.
+func (p *Replayer) CountReplayBytes() int64 {
+	r := p.requester
+	return store.ToBytes(r.Memory.RequesterCells) + int64(r.requests.Len())*(replay.Cost+replay.DeferredCost)
+}
+
+// Reserve keeps groups and directory entries out of the memory that the predecessor's CountReplayBytes has returned.
+// They arrive at the pace of other nodes' replays, and could otherwise fill the node before its own.
+func (p *Replayer) Reserve(bytes int64) {
+	if r := p.requester; bytes > 0 && r.FindPredecessor(r.Self) != 0 && !p.table.HasEnded() {
+		p.expectedBytes = min(bytes+replayMarginBytes, r.Memory.Rebuild)
+		p.updateReservation()
+	}
+}
+
+func (p *Replayer) updateReservation() {
+	memory := &p.requester.Memory
+	cellCount := int(max(p.expectedBytes-p.CountReplayBytes(), 0) / store.CellCost)
+	memory.IncomingCells, memory.ReplayCells = memory.IncomingCells+cellCount-memory.ReplayCells, cellCount
 }
 
 // countReserveBytes returns the memory below the admission watermark that a successor would need to replay the
@@ -188,6 +215,8 @@ func (p *Replayer) acceptAnswer(sender view.MemberID, chain *requestChain, answe
 // Finish says that the clients have sent their last replay.
 func (p *Replayer) Finish() {
 	p.table.End()
+	p.expectedBytes = 0
+	p.updateReservation()
 	p.freeIfFinished()
 }
 

@@ -25,8 +25,8 @@ type Memory struct {
 	ExternalBytes int64
 	// ResidentHeapBytes is what the process measures, with garbage, above the allowance of an idle one. It may be zero.
 	ResidentHeapBytes int64
-	// IncomingCells are promised to migrations and rebuilds that have not arrived.
-	IncomingCells int
+	// IncomingCells are promised to migrations and rebuilds that have not arrived, and ReplayCells of them to the clients' replays.
+	IncomingCells, ReplayCells int
 	// RequesterCells and MasteredCells each count the keys of their groups.
 	RequesterCells, MasteredCells int
 	PeakBytes                     int64
