@@ -57,7 +57,7 @@ func AdvanceBackups(previous []Backup, previousShards, shards []Shard, replicas 
 	return backups
 }
 
-// ChooseBackups returns the replicas of each of shards, which are outside the owner's failure domain. The servers that
+// ChooseBackups returns the replicas of each of shards, which are outside the owner's failure domain while the servers there have room. The servers that
 // AssignShards prefers get backups in proportion to CapBytes, and the backups of one owner's shards are spread over them.
 // A new backup is of no use until it has been filled, so none moves for balance while a member is dead or demoted.
 func ChooseBackups(previous []Backup, shards []Shard, members []Member, dead []MemberID) []Replicas {
@@ -110,9 +110,11 @@ func (c *backupChooser) chooseMembers(previous []Backup, shards []Shard, isAnyAb
 		if current != nil && (isAnyAbsent || current.count <= current.limit) {
 			continue
 		}
-		next := c.findNext(shard.Owner, index, func(quota *shardQuota) bool { return quota.count < quota.limit })
+		next := c.findNext(shard.Owner, index, func(quota *shardQuota) bool { return c.isEligible(quota, shard.Owner) && quota.count < quota.limit })
 		if next == nil && current == nil {
-			next = c.findNext(shard.Owner, index, func(quota *shardQuota) bool { return quota.count < maxBackupQuotaFactor*max(quota.limit, 1) })
+			next = c.findNext(shard.Owner, index, func(quota *shardQuota) bool {
+				return c.isEligible(quota, shard.Owner) && quota.count < maxBackupQuotaFactor*max(quota.limit, 1)
+			})
 		}
 		if next == nil {
 			continue
@@ -122,7 +124,29 @@ func (c *backupChooser) chooseMembers(previous []Backup, shards []Shard, isAnyAb
 		}
 		next.count++
 	}
+	c.addBackupsInOwnDomain(previous, shards, chosen)
 	return chosen
+}
+
+// addBackupsInOwnDomain fills the gaps that a rack with most of the servers leaves. Such a backup outlasts the owner, but not the rack.
+func (c *backupChooser) addBackupsInOwnDomain(previous []Backup, shards []Shard, chosen []MemberID) {
+	for _, keepsPrevious := range []bool{true, false} {
+		for index, shard := range shards {
+			if chosen[index] != 0 {
+				continue
+			}
+			var next *shardQuota
+			if keepsPrevious {
+				next = c.byID[getBackup(previous, index).Member]
+			} else {
+				next = c.findNext(shard.Owner, index, func(quota *shardQuota) bool { return quota.id != shard.Owner && quota.count < quota.limit })
+			}
+			if next != nil && next.id != shard.Owner {
+				chosen[index] = next.id
+				next.count++
+			}
+		}
+	}
 }
 
 type backupChooser struct {
@@ -161,14 +185,14 @@ func (c *backupChooser) isEligible(quota *shardQuota, owner MemberID) bool {
 	return c.domains[quota.id] != c.domains[owner]
 }
 
-// findNext returns the eligible server that matches and follows the owner's last backup, or nil.
+// findNext returns the server that matches and follows the owner's last backup, or nil.
 func (c *backupChooser) findNext(owner MemberID, shardIndex int, matches func(*shardQuota) bool) *shardQuota {
 	start, isKnown := c.positions[owner]
 	if !isKnown {
 		start = shardIndex
 	}
 	for position := start; position < start+len(c.quotas); position++ {
-		if quota := c.quotas[position%len(c.quotas)]; matches(quota) && c.isEligible(quota, owner) {
+		if quota := c.quotas[position%len(c.quotas)]; matches(quota) {
 			c.positions[owner] = position + 1
 			return quota
 		}

@@ -94,3 +94,20 @@ func TestSmallClustersAndSmallCapsGetFewBackups(t *testing.T) {
 		t.Errorf("a server with 1%% of the memory has %d backups, expected 1 to %d", count, limit)
 	}
 }
+
+func TestShardsOfAnOversizedRackAllHaveBackups(t *testing.T) {
+	for _, rackSize := range []int{5, 12} {
+		servers := joinServers(rackSize+1, 1).Members
+		servers[rackSize].Rack = "other"
+		current := advanceView(&View{Shards: make([]Shard, DefaultShardCount)}, servers)
+		for index, backup := range current.Backups {
+			if owner := current.Shards[index].Owner; backup.Member == 0 || backup.Member == owner {
+				t.Fatalf("beside a rack of %d, shard %d of member %d has the backup %d", rackSize, index, owner, backup.Member)
+			}
+		}
+		current = advanceView(current, servers)
+		if again := advanceView(current, servers); !slices.Equal(again.Backups, current.Backups) {
+			t.Errorf("beside a rack of %d, a view without a change moves backups", rackSize)
+		}
+	}
+}
