@@ -270,7 +270,7 @@ func TestRestoredOnlyVoterWaitsForUnwitnessedHolder(t *testing.T) {
 func TestTwoNodeClusterExplainsItsOnlyVoter(t *testing.T) {
 	c := startCluster(t, localcluster.Options{NodeCount: 2, FailureTimeout: shortFailureTimeout})
 	for nodes, isExpected := range map[string]bool{"a": true, "a b": true, "--voters=1 a b c": true, "a b c": false} {
-		arguments := append([]string{"init", "--fence=lease", "--dir", t.TempDir()}, strings.Fields(nodes)...)
+		arguments := append([]string{"init", "--fence=lease", "--no-quorum-file", "--dir", t.TempDir()}, strings.Fields(nodes)...)
 		if output := requireCommand(t, arguments...); strings.Contains(output, "Node 1 is the only voter") != isExpected {
 			t.Errorf("init %s printed %q; expected the note on the only voter: %t", nodes, output, isExpected)
 		}

@@ -142,3 +142,17 @@ func TestServeStartsWithoutQuorum(t *testing.T) {
 		t.Errorf("the daemon has locked no memory:\n%s", status)
 	}
 }
+
+func TestInitRefusesSeveralVotersWithoutAQuorumFile(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "cluster")
+	arguments := []string{"init", "--fence", "lease", "a", "b", "c", "--dir"}
+	requireFailure(t, "--no-quorum-file", append(arguments, directory)...)
+	if _, err := os.Stat(directory); err == nil {
+		t.Error("the refused command has created its directory")
+	}
+	requireFailure(t, "contradicts", append(arguments, directory, "--no-quorum-file", "--quorum-file=/mnt/show/quorum")...)
+	for _, flag := range []string{"--no-quorum-file", "--quorum-file=/mnt/show/quorum", "--voters=1", "--in-place"} {
+		requireCommand(t, append(arguments, t.TempDir(), flag)...)
+	}
+}

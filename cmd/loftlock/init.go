@@ -27,6 +27,7 @@ type initFlags struct {
 	quorumFile              string
 	memoryCap               bytesize.Size
 	isAdd, isInPlace        bool
+	omitsQuorumFile         bool
 	options                 provision.Options
 }
 
@@ -67,9 +68,11 @@ and number. Put passwords and any other settings in a --template file.`,
 		"`KEY=VALUE` for --fence-agent; may be repeated")
 	flags.StringVar(&values.quorumFile, "quorum-file", "",
 		"`PATH` of the voters' record, in an existing directory on the shared storage")
+	flags.BoolVar(&values.omitsQuorumFile, "no-quorum-file", false,
+		"create several voters without --quorum-file, although their restored snapshots can then give a lock two holders")
 	flags.Var(&values.memoryCap, "memory-cap", "lock memory of each node")
 	flags.BoolVar(&values.isInPlace, "in-place", false,
-		"keep each node's data and socket in its directory, and turn metrics off")
+		"for a trial: keep each node's data and socket in its directory, turn metrics off, and require no quorum file")
 	flags.IntVar(&values.options.VoterCount, "voters", 0, "number of voters: 1, 3 or 5 (default 3, or 5 from 7 nodes)")
 	flags.IntVar(&values.options.GroupDigits, "group-digits", resource.DefaultGroupDigits,
 		"trailing digits in which the names of one group differ")
@@ -81,6 +84,7 @@ func (f *initFlags) writeNodes(flags *pflag.FlagSet, specifiers []string) (nodes
 		if f.options.Template, err = f.buildTemplate(flags); err != nil {
 			return nil, err
 		}
+		f.options.NeedsQuorumFile = !f.omitsQuorumFile && !f.isInPlace
 		return provision.Create(f.directory, specifiers, f.options)
 	}
 	flags.Visit(func(flag *pflag.Flag) {
@@ -109,6 +113,9 @@ func (f *initFlags) buildTemplate(flags *pflag.FlagSet) (template *config.Config
 		if template.QuorumFile, err = filepath.Abs(f.quorumFile); err != nil {
 			return nil, err
 		}
+	}
+	if f.omitsQuorumFile && template.QuorumFile != "" {
+		return nil, fmt.Errorf("--no-quorum-file contradicts the quorum file %s", template.QuorumFile)
 	}
 	if f.isInPlace {
 		template.DataDirectory, template.Socket.Path, template.Metrics.Listen = provision.DataDirectoryName,

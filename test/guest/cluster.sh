@@ -68,7 +68,7 @@ boot_guests() {
 # configure_cluster follows docs/operations.md with the template on standard input, and starts no daemon.
 configure_cluster() {
 	cat >"$shared_directory/template.toml"
-	run_in_guest 1 'loftlock init --dir cluster --template /shared/template.toml guest{1..3} && cp -r cluster /shared' >/dev/null
+	run_in_guest 1 'loftlock init --no-quorum-file --dir cluster --template /shared/template.toml guest{1..3} && cp -r cluster /shared' >/dev/null
 	# shellcheck disable=SC2016 # The guest's shell expands it.
 	run_in_nodes 'cd /shared/cluster/$HOSTNAME
 		install -m 600 loftlock.toml cluster.key /etc/loftlock/

@@ -19,7 +19,7 @@ if [[ -n ${LOFTLOCK_BINARY:-} ]]; then
 else
 	CGO_ENABLED=0 go build -o "$shared_directory/loftlock" ./cmd/loftlock
 fi
-"$shared_directory/loftlock" init --dir "$shared_directory/cluster" --fence-agent=/bin/false \
+"$shared_directory/loftlock" init --no-quorum-file --dir "$shared_directory/cluster" --fence-agent=/bin/false \
 	guest{1=192.0.2.1,2=192.0.2.2} >/dev/null 2>&1
 # While /run/delay exists, the proxy withholds a request that names both files of the rename, and all that follow it.
 cat >"$shared_directory/proxy.py" <<-'END'

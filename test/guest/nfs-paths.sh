@@ -14,7 +14,7 @@ for number in 1 2 3; do
 done
 CGO_ENABLED=0 go -C "${LOFTLOCK_CHECKOUT:-.}" build -o "$shared_directory/loftlock" ./cmd/loftlock
 cp -r "${LOFTLOCK_CHECKOUT:-.}/clients/python" "$shared_directory/python"
-"$shared_directory/loftlock" init --dir "$shared_directory/cluster" --fence=lease \
+"$shared_directory/loftlock" init --no-quorum-file --dir "$shared_directory/cluster" --fence=lease \
 	guest{1=192.0.2.1,2=192.0.2.2,3=192.0.2.3} >/dev/null
 # Both take PATH SCRIPT, and exit with 9 on a conflict.
 cat >"$shared_directory/with-run" <<-'END'

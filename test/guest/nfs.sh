@@ -21,7 +21,7 @@ else
 fi
 cp -r clients/python "$shared_directory/python"
 cp test/guest/nfs_checks.py "$shared_directory/python"
-"$shared_directory/loftlock" init --dir "$shared_directory/cluster" --fence=lease guest{1=192.0.2.1,2=192.0.2.2,3=192.0.2.3} >/dev/null
+"$shared_directory/loftlock" init --no-quorum-file --dir "$shared_directory/cluster" --fence=lease guest{1=192.0.2.1,2=192.0.2.2,3=192.0.2.3} >/dev/null
 wait_for_guest 1 2 3
 
 for number in 1 2 3; do

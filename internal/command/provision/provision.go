@@ -39,6 +39,8 @@ type Options struct {
 	// VoterCount is 1, 3 or 5. Zero selects it by the number of nodes.
 	VoterCount  int
 	GroupDigits int
+	// NeedsQuorumFile refuses several voters unless Template has a quorum file.
+	NeedsQuorumFile bool
 }
 
 // Node is the result for one node.
@@ -91,6 +93,11 @@ func Create(directory string, nodeSpecifiers []string, options Options) ([]Node,
 				Node: node.Config.Node, Address: node.Config.Address,
 			})
 		}
+	}
+
+	if options.NeedsQuorumFile && len(bootstrap.Voters) > 1 && template.QuorumFile == "" {
+		return nil, fmt.Errorf("without a quorum file, restored snapshots of the %d voters can give a lock two holders: "+
+			"give --quorum-file a path on the shared storage, or accept that with --no-quorum-file", len(bootstrap.Voters))
 	}
 
 	if err := os.MkdirAll(directory, 0o700); err != nil {
