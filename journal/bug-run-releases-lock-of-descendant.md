@@ -8,6 +8,9 @@ the second lock was granted while that child still wrote.
 **Fix.** `run` kills a process only once its descendants have exited. It cannot see which processes hold locks, so that applies to all. A FUSE server is killed anyway after about 0.1 s,
 since its descendant may be waiting for it.
 
+The first version failed its test in 1 of 30 runs. It took a process that had inherited `/dev/fuse` for a server, and killed it. A pass then missed the writer while that was reparented, and killed its other ancestors.
+Now only a descriptor that is closed on `exec` counts, and each process keeps the parent with which it was first seen.
+
 **Cost.** One pass over the tree for each of its levels.
 
 **Test.** `TestKilledRunKeepsLocksUntilItsWriterHasExited`.

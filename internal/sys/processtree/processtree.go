@@ -4,9 +4,7 @@ package processtree
 
 import (
 	"errors"
-	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -200,20 +198,25 @@ func (t *Tree) ContinueAll() {
 // Any of them can hold a lock for its descendants, and a killed process finishes the write that it has begun. So each is
 // killed only once its descendants have exited.
 func (t *Tree) KillAll(isEmpty func() bool) {
-	isKilled := map[process]bool{}
+	// members keeps the first parent of each process, since a pass can miss one that is being reparented.
+	var members []processStat
+	isMember, isKilled := map[process]bool{}, map[process]bool{}
 	for interval := minKillInterval; !isEmpty(); interval = min(2*interval, maxKillInterval) {
 		t.StopAll()
-		var members []processStat
-		t.visitAll(func(stat processStat) { members = append(members, stat) })
-		hasActiveDescendant := map[int]bool{}
+		t.visitAll(func(stat processStat) {
+			if !isMember[stat.process] {
+				isMember[stat.process], members = true, append(members, stat)
+			}
+		})
+		hasActiveDescendant, isStalled := map[int]bool{}, interval == maxKillInterval
 		for _, member := range slices.Backward(members) {
 			// A descendant may wait for its FUSE server, even after SIGKILL.
-			if !hasActiveDescendant[member.pid] || interval == maxKillInterval && isFUSEServer(member.pid) {
+			if !hasActiveDescendant[member.pid] || isStalled && isFUSEServer(member.pid) {
 				if member.sendSignal(syscall.SIGKILL); !isKilled[member.process] {
 					isKilled[member.process], interval = true, minKillInterval
 				}
 			}
-			if hasActiveDescendant[member.pid] || !member.isHidden && !procfs.IsAwaitingTracer(member.pid) {
+			if hasActiveDescendant[member.pid] || member.mayWrite() {
 				hasActiveDescendant[member.parentPID] = true
 			}
 		}
@@ -221,10 +224,15 @@ func (t *Tree) KillAll(isEmpty func() bool) {
 	}
 }
 
+// mayWrite is false for a hidden process, whose exit only its stopped parent could see.
+func (p process) mayWrite() bool {
+	stat, exists := readProcessStat(p.pid)
+	return exists && !stat.isHidden && stat.process == p && !procfs.IsAwaitingTracer(p.pid)
+}
+
+// isFUSEServer ignores a descriptor of the device that process pid may only have inherited.
 func isFUSEServer(pid int) bool {
-	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The pattern is valid.
-	return slices.ContainsFunc(links, func(link string) bool {
-		target, _ := os.Readlink(link) // The descriptor is closed.
-		return target == "/dev/fuse"
+	return slices.ContainsFunc(procfs.ListOpenFiles(pid), func(file procfs.OpenFile) bool {
+		return file.Path == "/dev/fuse" && file.Flags&unix.O_CLOEXEC != 0
 	})
 }
