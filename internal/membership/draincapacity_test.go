@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 )
 
 func TestDrainIsDeferredAgainWhenTheLoadRises(t *testing.T) {
@@ -101,5 +102,29 @@ func TestShardsFollowTheEffectiveCaps(t *testing.T) {
 	s.waitUntilHealthy(5 * time.Second)
 	if count, total := len(s.listShardsOf(s.hosts[0])), len(s.checks.latest.Shards); count > total/3+1 {
 		s.failf("the large server has %d of %d shards, expected a third", count, total)
+	}
+}
+
+func TestFirstServerOfASecondRackLowersNoWatermarkOfAFullCluster(t *testing.T) {
+	const rackSize = 6
+	s := newSimulator(t, simOptions{nodeCount: 2 * rackSize, voterCount: 3})
+	sumAdmissionBytes := func() int64 {
+		current := s.hosts[0].process.view
+		return placement.ComputeReserve(current.Members, 0, current.LostCapBytes).SumAdmissionBytes()
+	}
+	var expectedBytes int64
+	for index, host := range s.hosts {
+		host.rack = []string{"first", "second"}[index/rackSize]
+		if s.startProcess(host); index < rackSize {
+			host.process.report.UsedBytes = 60 << 30 / 100
+		}
+		if s.runFor(5 * time.Second); index == rackSize-1 {
+			expectedBytes = sumAdmissionBytes()
+		} else if index >= rackSize && sumAdmissionBytes() < expectedBytes*9/10 {
+			s.failf("%d servers admit %d bytes, expected about %d", index+1, sumAdmissionBytes(), expectedBytes)
+		}
+	}
+	if bytes := s.hosts[0].process.view.LostCapBytes; bytes != 0 {
+		s.failf("with two whole racks, %d bytes of the reserve are missing", bytes)
 	}
 }

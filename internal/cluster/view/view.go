@@ -83,6 +83,7 @@ type View struct {
 	Backups []Backup `json:",omitempty"`
 	// LostCapBytes sums the caps of the fenced servers with a rack that have not been replaced. Their
 	// groups are in the memory reserve, which is smaller by that much until the locks fit beside a whole one.
+	// It also has the growth of the reserve that a join has caused, and for which the locks leave no room.
 	LostCapBytes int64 `json:",omitempty"`
 	// LastMemberID is the ID of the last server or worker that has joined.
 	LastMemberID MemberID `json:",omitempty"`

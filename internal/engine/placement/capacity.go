@@ -8,10 +8,14 @@ import (
 )
 
 // SumAdmissionBytes returns the sum of the admission watermarks of servers beside workerCount workers, with a whole reserve.
-func SumAdmissionBytes(servers []view.Member, workerCount int) (totalBytes int64) {
-	reserve := ComputeReserve(servers, workerCount, 0)
-	for _, server := range reserve.servers {
-		totalBytes += reserve.ComputeAdmission(server.CapBytes)
+func SumAdmissionBytes(servers []view.Member, workerCount int) int64 {
+	return ComputeReserve(servers, workerCount, 0).SumAdmissionBytes()
+}
+
+// SumAdmissionBytes returns the sum of the servers' admission watermarks.
+func (r *Reserve) SumAdmissionBytes() (totalBytes int64) {
+	for _, server := range r.servers {
+		totalBytes += r.ComputeAdmission(server.CapBytes)
 	}
 	return totalBytes
 }
