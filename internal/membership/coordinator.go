@@ -274,6 +274,8 @@ func (c *coordinator) handleRenewal(message *Message) {
 	c.detector.RecordRenewal(c.now, r.ID, detector.Renewal{
 		HasLease: r.LeaseLeft > 0 || r.IsLeaving, IsStalled: r.IsStalled, IsStarved: r.IsStarved,
 		HeldLocks: r.Report.HeldLocks, Unreachable: r.Report.Unreachable, PauseDuration: r.PauseDuration,
+		Lag: r.Lag, MasterRate: r.Report.MasterRate, ClientRate: r.Report.ClientRate, IsDraining: r.IsDraining,
+		IsDrained: member.Draining,
 	})
 	s.noteRenewal(r, c.now)
 	if delete(c.jobReporters, r.ID); len(r.FencingNodes) > 0 && r.ID != c.member.id {

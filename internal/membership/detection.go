@@ -131,8 +131,12 @@ func (c *coordinator) detectFailures() {
 	for index, v := range current.Voters {
 		voters[index] = detector.Voter{Node: v.Node, CanLead: c.isResponsive(v) && c.canAffordElection()}
 	}
+	c.detector.RecordLag(c.member.id, c.member.getLag())
 	decision := c.detector.Evaluate(c.now, voters, c.isRecovering)
 	c.needsSpareVoter = decision.NeedsSpareVoter
+	for _, node := range decision.SlowNodes {
+		c.logger.Warn("a server lacks CPU time, and is drained until it has enough; its clients keep their locks", "slow_node", node)
+	}
 	for _, death := range decision.Deaths {
 		c.decideDeath(current.FindMember(death.ID), death.Cause)
 		c.sessions[death.ID].unreachedNodes = death.UnreachedNodes

@@ -23,8 +23,9 @@ type member struct {
 	*Machine
 	startTime time.Duration
 	// pauseDuration is the sum of the short pauses of the daemon.
-	pauseDuration time.Duration
-	starvation    starvationMeter
+	pauseDuration     time.Duration
+	starvation        starvationMeter
+	timerLag, loopLag lagMeter
 	// state is the latest committed state that a coordinator has sent, or nil. It is that of mirror.
 	state  *replicated.State
 	mirror replicated.Mirror
@@ -174,6 +175,7 @@ func (m *member) newJoinRequest() *joinRequest {
 }
 
 func (m *member) newRenewal(stallDuration time.Duration) *renewal {
+	m.loopLag.addSample(m.now, stallDuration)
 	report := m.config.GetLoadReport()
 	report.Epoch = cmp.Or(report.Epoch, m.state.Epoch) // A node without an engine has nothing to recover.
 	report.Unreachable = report.Unreachable[:min(len(report.Unreachable), maxUnreachableCount)]
@@ -185,6 +187,7 @@ func (m *member) newRenewal(stallDuration time.Duration) *renewal {
 		IsStalled: stallDuration > m.timing.renewal, HasDiskFault: m.getDiskFault() != nil,
 		HasUnsavedState: !m.disk.isClean() && m.getDiskFault() == nil,
 		PauseDuration:   m.pauseDuration, IsStarved: m.starvation.isStarved(m.now, m.config.FailureTimeout),
+		Lag:        m.getLag(),
 		OffersVote: m.offersVote, HasFalseFence: m.hasFalseFence, IsDrainForced: m.isDrainForced,
 		IsEstablished:      m.now-m.joinedTime >= m.timing.heartbeat,
 		FencingNodes:       slices.Sorted(maps.Values(m.runningJobs)),

@@ -217,6 +217,8 @@ type renewal struct {
 	IsDrainForced bool `json:"drain_forced,omitempty"`
 	// PauseDuration is detector.Renewal.PauseDuration.
 	PauseDuration time.Duration `json:"pause_duration,omitempty"`
+	// Lag is detector.Renewal.Lag.
+	Lag time.Duration `json:"lag,omitempty"`
 	// HasUnsavedState says that a working disk is still storing Version.
 	HasUnsavedState bool `json:"unsaved,omitempty"`
 	// OffersVote says that a drained voter waits only for the loss of its vote.

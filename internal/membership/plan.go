@@ -188,9 +188,9 @@ func (c *coordinator) planDrains(d *draft) {
 		case canLeave(member) &&
 			(isShutdown || s.keepsVote() || replicated.FindVoterOfNode(d.Voters, member.Node) == nil):
 			d.removeMember(*member)
-		case s.deathCause == "" && s.renewal != nil && s.renewal.IsDraining:
+		case s.deathCause == "" && s.renewal != nil && c.needsDrain(member):
 			c.planDrain(d, member)
-		case s.deathCause == "" && s.renewal != nil && !s.renewal.IsDraining && member.Draining:
+		case s.deathCause == "" && s.renewal != nil && member.Draining:
 			d.FindMember(member.ID).Draining = false // The drain was canceled.
 		}
 	}

@@ -26,7 +26,13 @@ type Renewal struct {
 	IsStalled bool
 	// IsStarved is set if the member's daemon has repeatedly waited for a processor.
 	IsStarved bool
-	HeldLocks int64
+	// Lag is the mean time for which the daemon was recently behind with its work.
+	Lag time.Duration
+	// MasterRate and ClientRate are those of its view.LoadReport.
+	MasterRate, ClientRate int64
+	// IsDraining is set if the member asks for a drain, and IsDrained if the view has it draining.
+	IsDraining, IsDrained bool
+	HeldLocks             int64
 	// PauseDuration is the sum of the daemon's pauses of up to half its failure timeout. They are no outages.
 	PauseDuration time.Duration
 	// Unreachable lists the peers that acknowledge no lock traffic.
@@ -65,6 +71,8 @@ type Decision struct {
 	// Successor is the voter to which the coordinator must hand over for HandoverReason, or zero.
 	Successor      uint32
 	HandoverReason string
+	// SlowNodes lists the servers for which NeedsDrain has just become true.
+	SlowNodes []uint32
 	// NeedsSpareVoter says that the faulty end of a broken link stays, because the quorum needs it.
 	NeedsSpareVoter bool
 	// Deadline is the time at which Evaluate must be called again, if no quorum check comes first.
@@ -75,6 +83,7 @@ type Decision struct {
 type memberState struct {
 	Member
 	workerState
+	lagState
 	renewal Renewal
 	// leaseTime is when the member last showed a lease. hasShownLease is set if that was to this coordinator.
 	leaseTime     time.Duration
@@ -202,6 +211,7 @@ func (d *Detector) RecordRenewal(now time.Duration, id view.MemberID, renewal Re
 	pauseDuration := max(0, renewal.PauseDuration-m.renewal.PauseDuration)
 	m.downtime, m.renewal = max(0, m.downtime-pauseDuration), renewal
 	d.noteLateRenewal(m, quorumTime)
+	d.continueDrain(m, quorumTime)
 	d.finishOutage(m, pauseDuration >= newTiming(m.FailureTimeout).round)
 	if !renewal.HasLease && !d.isCoordinatorLate(now) {
 		return
@@ -283,6 +293,7 @@ func (d *Detector) Evaluate(now time.Duration, voters []Voter, isRecovering bool
 	suspects, observers := d.updateSuspects(elapsed), d.ListObservers()
 	workerSuspects := d.updateWorkerSuspects()
 	d.updateOverload()
+	d.updateSlowServers(&decision)
 	d.updateLinks(elapsed)
 	links := d.selectLinks()
 	d.updateCongestion(links)
@@ -294,6 +305,8 @@ func (d *Detector) Evaluate(now time.Duration, voters []Voter, isRecovering bool
 		} else {
 			d.planHandover(now, d.judgeLinks(links, &decision), &decision)
 		}
+	} else if d.hasFasterCandidate() && !d.isOverloaded() { // Its lag may keep every quorum check from being recent.
+		d.planHandover(now, false, &decision)
 	}
 	if remaining := d.timing.firstRenewal - d.quorumTime; remaining > 0 {
 		decision.Deadline = min(decision.Deadline, now+remaining)

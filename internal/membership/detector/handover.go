@@ -71,6 +71,8 @@ func (d *Detector) isLosingPackets() bool {
 // findDegradation returns why the coordinator is slow or lossy, or "". Where a handover is costly, that must have lasted.
 func (d *Detector) findDegradation() (reason string) {
 	switch {
+	case d.hasFasterCandidate():
+		reason = "it lacks CPU time, and another voter does not"
 	case d.isLosingPackets():
 		reason = "it loses messages of several members that other voters receive"
 	case len(d.clock.lateTimes) > maxLateCheckCount && len(d.listCandidates()) > len(d.voters)/2:
@@ -156,7 +158,7 @@ func (d *Detector) selectSuccessor(missed []*memberState) uint32 {
 	var best *memberState
 	var bestCount int
 	for _, candidate := range d.listCandidates() {
-		failureCount := len(d.listFailedPeers(candidate))
+		failureCount := len(d.listFailedPeers(candidate)) + int(candidate.renewal.Lag/minHandoverLag)
 		for _, m := range missed {
 			if result := d.reports[candidate.Node].results[m.ID]; result == nil || !result.isReached() {
 				failureCount++
