@@ -11,4 +11,6 @@
 **What failed.** Ordering every process, and then every process with a socket, left an ordinary parent stopped if the daemon restarted during the eviction. `run` then kept its lock for good, and
 `TestEvictKeepsTheLockOfAnUninterruptibleWriter` failed. So the daemon names the connections.
 
+A second model-made test then put `timeout` between the two holders. Its exit orphaned the inner holder's process group, and the kernel's SIGHUP ended that holder early. So a holder's ancestors wait with it.
+
 **Test.** `TestEvictKeepsTheLocksOfADescendantUntilItsWriterHasExited` fails without the fix.

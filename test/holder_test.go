@@ -224,14 +224,32 @@ func TestUsersOfAMountHavePathsAndCanBeEvicted(t *testing.T) {
 }
 
 func TestEvictKeepsTheLocksOfADescendantUntilItsWriterHasExited(t *testing.T) {
+	t.Parallel()
+	t.Run("run", func(t *testing.T) {
+		// The writer has no descriptor of either connection.
+		testEvictionOfNestedHolder(t, `exec "$LOFTLOCK" run --exact /job "$LOFTLOCK" run --exact /frame python3 -c "$0" "$1"`, `import subprocess, sys
+subprocess.run(["sh", "-c", "echo $$ >pid; exec dd if=pid of=disk/frame conv=fsync"], cwd=sys.argv[1])`)
+	})
+	t.Run("process group", func(t *testing.T) {
+		packagePath, err := filepath.Abs("../clients/python")
+		requireNoError(t, err)
+		testEvictionOfNestedHolder(t, `export PYTHONDONTWRITEBYTECODE=1 PYTHONPATH='`+packagePath+`'; exec python3 -c "$0" "$1" "$0"`, `import loftlock, subprocess, sys
+is_job = len(sys.argv) == 3
+with loftlock.Lock("/job" if is_job else "/frame"):
+    writer = ["sh", "-c", "echo $$ >pid; exec dd if=pid of=disk/frame conv=fsync"]
+    subprocess.run(["timeout", "1h", sys.executable, "-c", sys.argv[2], "."] if is_job else writer, cwd=sys.argv[1])`)
+	})
+}
+
+// testEvictionOfNestedHolder runs script, whose job holds /job, and below that /frame for a writer. Its arguments are program and a directory.
+func testEvictionOfNestedHolder(t *testing.T, script, program string) {
+	t.Helper()
 	c := startCluster(t, localcluster.Options{})
 	frame, directory := newResource("/frame"), t.TempDir()
 	disk := faultydisk.Mount(t, directory+"/disk")
 	removeFault := sync.OnceFunc(disk.InjectFault(faultydisk.Fault{SyncDelay: time.Hour, IsUninterruptible: true}))
 	defer removeFault()
-	// The writer has no descriptor of either connection.
-	c.startScript(3, `exec "$LOFTLOCK" run --exact /job "$LOFTLOCK" run --exact /frame python3 -c "$0" "$1"`, `import subprocess, sys
-subprocess.run(["sh", "-c", "echo $$ >pid; exec dd if=pid of=disk/frame conv=fsync"], cwd=sys.argv[1])`, directory)
+	c.startScript(3, script, program, directory)
 	writerPID := c.waitForPID(directory + "/pid")
 	c.waitUntil("the writer waits for the disk", func() bool { return disk.CountDelayedSyncs() > 0 })
 	next := c.enqueue(1, frame, loftlock.EX)

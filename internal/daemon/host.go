@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
@@ -99,10 +100,7 @@ func checkRunningDaemon(ctx context.Context, settings *config.Config, keys confi
 	if port == "0" {                                                // The daemon has chosen its port.
 		return nil
 	}
-	peer, err := transport.Listen(transport.Options{
-		ClusterKey: keys[0][:], OtherKeys: keys.ListOtherKeys(),
-		ListenAddress: net.JoinHostPort(host, "0"), AcknowledgeTimeout: remoteAnswerTimeout, Logger: logger,
-	})
+	peer, err := openTemporaryTransport(host, keys, logger)
 	if err != nil {
 		return err
 	}
@@ -119,6 +117,35 @@ func checkRunningDaemon(ctx context.Context, settings *config.Config, keys confi
 			"so a restart would lose the node's locks: %w", err)
 	}
 	return nil
+}
+
+func openTemporaryTransport(host string, keys config.Keyring, logger *slog.Logger) (*transport.Transport, error) {
+	return transport.Listen(transport.Options{
+		ClusterKey: keys[0][:], OtherKeys: keys.ListOtherKeys(),
+		ListenAddress: net.JoinHostPort(host, "0"), AcknowledgeTimeout: remoteAnswerTimeout, Logger: logger,
+	})
+}
+
+// CheckSeedsStopped returns an error if a daemon with the cluster key answers at one of the seeds of settings.
+func CheckSeedsStopped(ctx context.Context, settings *config.Config, keys config.Keyring) error {
+	ctx, cancel := context.WithTimeout(ctx, remoteAnswerTimeout)
+	defer cancel()
+	peer, err := openTemporaryTransport("", keys, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	defer peer.Close()
+	errs := make([]error, len(settings.Seeds))
+	var dials sync.WaitGroup
+	for index, seed := range settings.Seeds {
+		dials.Go(func() {
+			if conn, err := peer.Dial(ctx, seed, transport.ChannelAdmin); err == nil {
+				errs[index] = errors.Join(fmt.Errorf("the daemon at %s still runs: stop the daemon on every machine first", seed), conn.Close())
+			}
+		})
+	}
+	dials.Wait()
+	return errors.Join(errs...)
 }
 
 // confirmAcceptance returns an error unless the daemon at the other end of conn answers a query.

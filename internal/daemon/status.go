@@ -247,7 +247,7 @@ func mergeStatus(status wire.ClusterStatus, own wire.NodeStatus, answers []wire.
 			node.State, node.Error = wire.NodeSilent, answer.Error
 		default:
 			answer.IsVoter = node.IsVoter
-			if answer.State == wire.NodeDraining && node.State == wire.NodeActive { // Only the coordinator knows why it defers a drain.
+			if node.State == wire.NodeActive { // Only the coordinator knows why it defers a drain, or could not fence the node.
 				answer.Error = cmp.Or(answer.Error, node.Error)
 			}
 			*node = answer

@@ -1,11 +1,13 @@
 package membership
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 func TestCoordinatorRunsOnlyTheProgramsThatItAllows(t *testing.T) {
@@ -15,6 +17,10 @@ func TestCoordinatorRunsOnlyTheProgramsThatItAllows(t *testing.T) {
 		s.changeConfig = func(config *Config) { config.Fence.Devices[0].Agent = "other" }
 		s.requireAdoption(s.restartWithClients(worker), 2*time.Second)
 		successor := worker.process
+		nodes := s.findCoordinator().process.machine.GetStatus().Nodes
+		if !slices.ContainsFunc(nodes, func(node wire.NodeStatus) bool { return strings.Contains(node.Error, refusal) }) {
+			s.failf("the status has the nodes %+v, expected one that could not be fenced", nodes)
+		}
 		s.powerOff(worker)
 		s.runFor(time.Minute)
 		fences := s.findCoordinator().process.machine.GetStatus().Fences

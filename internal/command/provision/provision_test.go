@@ -118,13 +118,7 @@ func runDaemons(t *testing.T, nodes []Node, use func()) (epoch uint32) {
 }
 
 func TestClusterStartsFromItsFilesAndAfterRecover(t *testing.T) {
-	var specifiers []string
-	for index := range 3 {
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(250), rand.N(250), index+1))
-		checkError(t, err)
-		specifiers = append(specifiers, listener.Addr().String())
-		checkError(t, listener.Close())
-	}
+	specifiers := listFreeAddresses(t)
 	directory := t.TempDir()
 	nodes, err := Create(directory, specifiers[:2], Options{Template: newTemplate()})
 	checkError(t, err)
@@ -213,4 +207,32 @@ func TestRecoverRecordsItsGenerationInTheQuorumFile(t *testing.T) {
 	checkError(t, os.RemoveAll(filepath.Join(otherNodes[0].Directory, DataDirectoryName)))
 	_, err = Recover(loadConfig(t, otherNodes[0]), RecoverOptions{VoterCount: 3})
 	checkError(t, err)
+}
+
+func listFreeAddresses(t *testing.T) []string {
+	t.Helper()
+	var specifiers []string
+	for index := range 3 {
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(250), rand.N(250), index+1))
+		checkError(t, err)
+		specifiers = append(specifiers, listener.Addr().String())
+		checkError(t, listener.Close())
+	}
+	return specifiers
+}
+
+func TestRecoverLeavesTheQuorumFileOfARunningCluster(t *testing.T) {
+	template := newTemplate()
+	template.QuorumFile = filepath.Join(t.TempDir(), "quorum")
+	checkError(t, os.WriteFile(template.QuorumFile, nil, 0o600))
+	directory := t.TempDir()
+	nodes, err := Create(directory, listFreeAddresses(t), Options{Template: template})
+	checkError(t, err)
+	stopped, err := Add(directory, listFreeAddresses(t)[:1])
+	checkError(t, err)
+	runDaemons(t, nodes, func() {
+		if _, err := Recover(loadConfig(t, stopped[0]), RecoverOptions{VoterCount: 3}); err == nil || !strings.Contains(err.Error(), "still runs") {
+			t.Errorf("Recover beside running seeds = %v, expected a refusal", err)
+		}
+	})
 }

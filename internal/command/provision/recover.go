@@ -1,6 +1,8 @@
 package provision
 
 import (
+	"context"
+
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
@@ -21,7 +23,7 @@ func Recover(settings *config.Config, options RecoverOptions) (epoch uint32, err
 	if err := checkClusterShape(options.VoterCount, options.GroupDigits); err != nil {
 		return 0, err
 	}
-	key, err := config.ReadKey(settings.KeyFile)
+	keys, err := config.ReadKeyring(settings.KeyFile)
 	if err != nil {
 		return 0, err
 	}
@@ -30,12 +32,17 @@ func Recover(settings *config.Config, options RecoverOptions) (epoch uint32, err
 		return 0, err
 	}
 	defer lock.Close()
+	if settings.QuorumFile != "" { // The record of the recovery would stop the voters of a running cluster for good.
+		if err := daemon.CheckSeedsStopped(context.Background(), settings, keys); err != nil {
+			return 0, err
+		}
+	}
 	// The new state has no incarnation, so the daemon would wait for every earlier client, also one without a lock.
 	if err := registry.RemoveMirror(settings.Socket.Path); err != nil {
 		return 0, err
 	}
 	return membership.Recover(settings.DataDirectory, membership.RecoverConfig{
-		ClusterID:   key.GetClusterID(),
+		ClusterID:   keys[0].GetClusterID(),
 		Self:        replicated.Peer{Node: settings.Node, Address: settings.Address},
 		VoterCount:  options.VoterCount,
 		GroupDigits: options.GroupDigits,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -46,6 +47,9 @@ func (s *ProcessSet) killInOrder(ctx context.Context, otherSessions []Session, k
 		}
 		return isAncestor
 	}
+	// The exit of a holder's ancestor can orphan the holder's process group, which then gets SIGHUP and SIGCONT.
+	isParent := findAncestors(s.pids)
+	maps.Copy(isHolder, findAncestors(slices.DeleteFunc(slices.Clone(s.pids), func(pid int) bool { return !isHolder[pid] || !isParent[pid] })))
 	isAboveKeeper := findAncestors(keepers)
 	for remaining := slices.Clone(s.pids); len(remaining) > 0; {
 		active := slices.DeleteFunc(slices.Clone(remaining), func(pid int) bool { return isKilled[pid] && procfs.IsAwaitingTracer(pid) })
