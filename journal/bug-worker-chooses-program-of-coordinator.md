@@ -17,3 +17,6 @@ differ, and so may a fixed list of parameters that name no program or file. That
 **Cost.** A cluster whose nodes have different commands needs `[[fence.allow]]` on its servers.
 
 **Tests.** `TestAllowlistAcceptsOnlyWhatIdentifiesAMember`, `TestCoordinatorRunsOnlyTheProgramsThatItAllows`.
+
+**After an upgrade.** A second model-made test upgraded a cluster whose worker has its own agent, without `[[fence.allow]]`. Only the coordinator's log said that it could not fence that worker.
+`status` now names each such member, and the upgrade has the step. `serve --check` cannot refuse it: the running daemon of the earlier release shows no member's devices, and holds the lock on `membership.db`.

@@ -124,6 +124,9 @@ func (c *coordinator) describeSession(member *replicated.Record, node *wire.Node
 	if s.isGrantExpired(c.now, member.FailureTimeout) && !member.Draining {
 		node.State = wire.NodeSuspended
 	}
+	if err := c.checkFenceConfig(*member.Fence, member.GetFenceTarget()); err != nil {
+		node.Error = "it could not be fenced: " + err.Error()
+	}
 	if s.renewal != nil && s.renewal.IsDraining && !member.Draining {
 		node.Error = s.drainWaitCondition
 	}
