@@ -12,4 +12,6 @@ The least cap holds 2.5 times that, so that it fits below the admission watermar
 
 **Cost.** With 2,000 members, each server is charged 95 MiB, or 6.7% of the default cap, and needs a cap of 286 MiB instead of 94.
 
+A second model-made test upgraded servers whose caps were valid only in the earlier release. Each check passed, and the cluster then refused every new name. `serve --check` now counts the charge that the restart would add.
+
 **Test.** `TestConnectionsFitBelowTheAdmissionWatermark` and `TestChargeIncludesConnectionsThatMayOpen`.

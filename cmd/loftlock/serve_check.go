@@ -16,6 +16,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/forkwait"
 )
 
@@ -70,11 +71,26 @@ func checkReplay(ctx context.Context, settings *config.Config) error {
 			clusterBytes += node.Load.UsedBytes - node.Load.SurplusBytes
 		}
 	}
-	if capBytes >= running.CapBytes {
+	ownGrowthBytes, growthBytes := countConnectionGrowth(status.Nodes, running)
+	if capBytes >= running.CapBytes && ownGrowthBytes < running.CapBytes/100 {
 		return nil
 	}
+	clusterBytes += growthBytes
 	self := view.Member{CapBytes: capBytes, Role: settings.Role, Rack: settings.Rack, Site: settings.Site}
 	return daemon.CheckLoweredCap(self, peers, workerCount, running.Engine.RequesterBytes, clusterBytes)
+}
+
+// countConnectionGrowth returns the memory that running, and that all servers among nodes, would be charged for connections beyond their present buffers.
+func countConnectionGrowth(nodes []loftlock.NodeStatus, running *loftlock.NodeStatus) (ownBytes, totalBytes int64) {
+	for index := range nodes {
+		if node := &nodes[index]; node.Role != loftlock.RoleWorker && node.Engine != nil {
+			bytes := max(placement.ComputeConnectionReserve(len(nodes))-node.Engine.BufferBytes, 0)
+			if totalBytes += bytes; node == running {
+				ownBytes = bytes
+			}
+		}
+	}
+	return ownBytes, totalBytes
 }
 
 func isAddressInUse(ctx context.Context, address string) bool {

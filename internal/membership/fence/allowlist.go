@@ -116,6 +116,8 @@ func (a Allowlist) matchValue(allowedValue, value string, target Target) bool {
 	if a.Self.Name != "" && a.Self.getHost() != "" {
 		candidates = append(candidates, strings.NewReplacer(a.Self.getHost(), target.getHost(), a.Self.Name, target.Name).Replace(allowedValue),
 			strings.NewReplacer(a.Self.Name, target.Name, a.Self.getHost(), target.getHost()).Replace(allowedValue))
+		wholeName := regexp.MustCompile(`\b` + regexp.QuoteMeta(a.Self.Name) + `\b`) // The name may also be a part of a constant word.
+		candidates = append(candidates, wholeName.ReplaceAllLiteralString(allowedValue, target.Name))
 	}
 	shape := numberPattern.ReplaceAllString(value, "0")
 	return slices.ContainsFunc(candidates, func(candidate string) bool { return numberPattern.ReplaceAllString(candidate, "0") == shape })

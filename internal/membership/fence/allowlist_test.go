@@ -55,3 +55,13 @@ func TestAllowlistAcceptsOnlyWhatIdentifiesAMember(t *testing.T) {
 		}
 	}
 }
+
+func TestAllowlistKeepsConstantWordThatContainsTheOwnName(t *testing.T) {
+	newDevices := func(name string) []Device {
+		return []Device{{Agent: "/bin/off", Arguments: []string{"--bmc=" + name + ".renderfarm.example"}}}
+	}
+	allowlist := Allowlist{Self: Target{Node: 1, Name: "render", Address: "10.0.0.1:7420"}, Commands: newDevices("render")}
+	if err := allowlist.Check(Config{Method: MethodAgent, Devices: newDevices("edit")}, Target{Node: 2, Name: "edit", Address: "10.0.0.2:7420"}); err != nil {
+		t.Error(err)
+	}
+}
