@@ -199,3 +199,26 @@ This is a model-made review, by a model that wrote none of the changes. It inclu
 The review then confirmed that `awaitAdoption` also skipped clients whose replayed request had been granted. It now skips only those that still wait.
 
 A second model-made review found the two tests of the only voter **weaker**: one allows up to 4.1 s for 3 s, and the other up to 4.2 s for 4 s. Their limits are not restored yet.
+
+## Every test that changed from 09267677 to 6f11a2c1
+
+This is a model-made review, by a model that wrote none of the changes. It is based on reading the differences.
+
+| Change | Finding |
+|---|---|
+| `TestDescendantsEndWithoutAnyProcessOfRun` replaces `TestDescendantsStopWithoutAnyProcessOfRun` | **Less coverage.** The new test is strict about a daemon that runs or restarts. The old one had a silent daemon and an expired lease, and that bug is still open. It is restored as a known issue |
+| `TestCallCosts/Rename` allows 24 lock operations instead of none | **Weaker**, for a reason: a rename now locks both names to exclude a second holder. Every row also has a new limit of no query for holders |
+| `TestWaiterOutlastsItsReplayOnAFullSuccessor` fills only the memory that the successor has not reserved | **A lighter workload**, for a reason: other groups cannot take reserved memory. It no longer shows what a reservation that is too small does |
+| The simulator gives each successor its predecessor's exact `CountReplayBytes` | **More favorable than the daemon.** After a crash, that reads a record which is rewritten only when the usage has changed by a fraction. No seed has a reservation that is too small |
+| `TestDrainWaitsUntilTheOtherServersHaveTheMemory` expects 5 draining servers instead of 6, and waits 6 s more for its last step | The old count left the others above their watermark. The new one is exact, and names both forced drains. The last step's limit is **longer**, 9 s instead of 3 s |
+| The mutation "predecessor claims everything" clears the bound of every compact copy | Broader, so easier to detect. The predecessor's own bound has a separate mutation |
+| Three tests of a failing writeback make their hole directly in the source | As strict. The old way no longer fails, and two new tests require that |
+| Two tests of an inherited connection remove the descendants' mark | As strict for unmarked descendants. Marked ones are now killed, which the new tests require |
+| `TestSharedLockPassesWaitersOnlyInsideItsHolder` gets three incomplete dumps instead of one | As strict for the own node and the master. A third node's absence is now accepted, and the simulator checks that such a dump has the own node's exclusive locks |
+| The path checks of Go and Python repeat an unanswered check, and wait for the specific error | Stricter: an unanswered check used to pass. A reported change is permanent, so the repetition hides none |
+| `TestCheckFindsOneViolationAmongManyBatches` has 2 MiB instead of 8 | As strict: it requires the same numbers of passes, of a smaller state |
+| The tests of `.loftlock-root` in names, and `TestReleasedMountOpensSessions`, are deleted | Their code is deleted too. New tests require that outdated path clients are refused, and that such names are distinct. None shows what a mount of a0055ae gets |
+| The model's queue order skips a waiter whose owner the failing master does not know | As strict without reused IDs, where a master knows each waiter's owner |
+| The simulated load sums effective bytes, and the simulated quorum file has a generation record | They follow the coordinator and the real file |
+| Four known issues and seed 703,058 lose their marks; the simulator checks more dumps; the eviction test has separate assertions and a second case | Stricter |
+| `--no-quorum-file`, allowed fence programs, an existing `literal.##`, prepared fence devices, `supportsRenameFlags`, the handler of SIGHUP, and the guests' scripts | Only the setup changed, or cases were added |
