@@ -23,6 +23,9 @@ const (
 	// that waits for a redial if that is more.
 	maxRedialDelay = 400 * time.Millisecond
 	redialSpacing  = 4 * time.Millisecond
+	// A server that fails handshakes probably has too many, and each of a large cluster's members may be redialing it. So the
+	// delay after such a failure is minHandshakeSpacing for each member, and doubles up to maxHandshakeSpacing.
+	minHandshakeSpacing, maxHandshakeSpacing = 500 * time.Microsecond, 2 * time.Millisecond
 	// failureLogCount is the number of failed dials in a row that is logged as a warning.
 	failureLogCount = 8
 )
@@ -34,6 +37,8 @@ type dial struct {
 	segmentLength int
 	// isPaced is set for a dial in Mesh.pacedDials, where it may wait for longer than firstConnectionTime.
 	isPaced bool
+	// hasFailedHandshake is set before the dial finishes, if the peer has accepted the socket but not completed TLS.
+	hasFailedHandshake bool
 	// hasStarted is set once the dial has left its queue.
 	hasStarted atomic.Bool
 	// isDecided is set by whichever comes first: the dial's goroutine before the
@@ -85,6 +90,9 @@ func (m *Mesh) scheduleDial(peer *peer, delay time.Duration) {
 
 func (m *Mesh) scheduleRedial(peer *peer) {
 	delay := computeRedialDelay(peer.failureCount, m.redialTimerCount)
+	if current := m.published.Load().view; m.isLarge && peer.failedHandshakeCount > 0 {
+		delay = max(delay, computeHandshakeDelay(peer.failedHandshakeCount, len(current.Members)+current.Workers.Len()))
+	}
 	peer.failureCount++
 	peer.hasFailed = true
 	m.scheduleDial(peer, delay)
@@ -94,6 +102,12 @@ func (m *Mesh) scheduleRedial(peer *peer) {
 // number of other peers that wait for a redial.
 func computeRedialDelay(failureCount, waitingCount int) time.Duration {
 	delay := min(minRedialDelay<<min(failureCount, 16), max(maxRedialDelay, time.Duration(waitingCount)*redialSpacing))
+	return delay/2 + rand.N(delay/2)
+}
+
+// computeHandshakeDelay is exponential backoff with jitter, after failureCount successive handshakes with one peer have failed.
+func computeHandshakeDelay(failureCount, memberCount int) time.Duration {
+	delay := min(minHandshakeSpacing<<min(failureCount-1, 16), maxHandshakeSpacing) * time.Duration(memberCount)
 	return delay/2 + rand.N(delay/2)
 }
 
@@ -153,6 +167,7 @@ func (m *Mesh) dialMember(
 	}
 	conn, err := transport.runClientHandshake(ctx, socket, ChannelLock, encodeHello(message))
 	if err != nil {
+		attempt.hasFailedHandshake = true
 		return nil, err
 	}
 	return detachConn(ctx, conn, func() error {
@@ -177,6 +192,9 @@ func (m *Mesh) finishDial(peer *peer, finished *dial, detached *detachedConn, er
 		return
 	}
 	peer.dial = nil
+	if peer.failedHandshakeCount++; !finished.hasFailedHandshake {
+		peer.failedHandshakeCount = 0
+	}
 	if err == nil {
 		var dialed *link
 		if dialed, err = m.newLink(detached); err == nil {

@@ -159,3 +159,34 @@ func TestChargeIncludesConnectionsThatMayOpen(t *testing.T) {
 		t.Errorf("the charge has gone from %d to %d bytes, expected the %d of one member's connections", previousBytes, bytes, linkBytes+connBytes)
 	}
 }
+
+// An overloaded server closes the sockets for which it has no time.
+func TestLargeClusterBacksOffAfterFailedHandshakes(t *testing.T) {
+	const memberCount, dialCount = 400, 3
+	overloaded, acceptTimes := mustSucceed(net.Listen("tcp", "127.0.0.1:0")), make(chan time.Time, dialCount)
+	defer overloaded.Close()
+	go func() {
+		for range dialCount {
+			if socket, err := overloaded.Accept(); err == nil {
+				acceptTimes <- time.Now()
+				_ = socket.Close()
+			}
+		}
+	}()
+	pair := newTestPair(t)
+	pair.view.Members[1].Address = overloaded.Addr().String()
+	for id := view.MemberID(3); id <= memberCount; id++ {
+		pair.view.Members = append(pair.view.Members, view.Member{ID: id})
+	}
+	pair.startNodes(pair.lower)
+	pair.lower.queueOutput(10)
+	pair.runUntil(func() bool { return len(acceptTimes) == dialCount })
+	previous := <-acceptTimes
+	for _, minDelay := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond} {
+		next := <-acceptTimes
+		if delay := next.Sub(previous); delay < minDelay {
+			t.Errorf("a dial followed a failed handshake after %v, expected at least %v", delay, minDelay)
+		}
+		previous = next
+	}
+}

@@ -92,6 +92,8 @@ type peer struct {
 	redialTimer *time.Timer
 	// failureCount counts failed dials and broken connections since the last stable one.
 	failureCount int
+	// failedHandshakeCount counts the latest dials that have all failed in their handshake, since the last connection.
+	failedHandshakeCount int
 	// segmentLength is the maximum segment size of the next dial, or zero.
 	segmentLength int
 	// connectingDeadline is zero until the first dial.
@@ -318,7 +320,7 @@ func (m *Mesh) installLink(peer *peer, installed *link) {
 	m.stopRedialTimer(peer)
 	installed.peer, peer.link = peer, installed
 	m.linkCount++
-	peer.hasConnected = true
+	peer.hasConnected, peer.failedHandshakeCount = true, 0
 	installed.scheduleIdleCheck()
 	m.endpoint.ResetConnection(peer.member.ID)
 	m.markReady(peer)
