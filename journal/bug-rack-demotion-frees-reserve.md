@@ -13,6 +13,7 @@ nodes' excesses. The limit ends a second after the node's directory has nothing 
 an empty node refused requests, in 6 of about 480 seeds of `TestSeedsWithRackTakeovers`. Raising the watermark only after the rebuild was rejected without a run: between the fence and then, a cluster that is
 70% full would refuse everything.
 
-**Cost.** The refill of the shards' backups is not counted as a rebuild, so a nearly full cluster with very small groups refuses slightly earlier during a rack's loss.
+The second version counted only the rebuilt groups, and took the refill of the shards' backups for a small cost. A model-made test with groups of two files, at 85% of the watermark, then had every new name refused
+until the fence. Refilled and reported directory entries now count too (`TestClusterWithRoomAdmitsLocksBesideADemotedRack`).
 
 **Test.** `TestNewLocksLeaveRoomForTheGroupsOfALostRack`; its variant with a demotion fails without the fix.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
@@ -146,5 +147,53 @@ func TestFirstMigrationReservesAtMostTheAbortReserve(t *testing.T) {
 	c.exchange()
 	if reservedBytes := store.ToBytes(c.engines[0].node.Memory.IncomingCells); reservedBytes == 0 || reservedBytes > capBytes/master.CapPerAbortReserve {
 		t.Errorf("the migration has reserved %d bytes, expected 1 to %d", reservedBytes, capBytes/master.CapPerAbortReserve)
+	}
+}
+
+// Most of the memory of small groups is in the directory, whose backups the survivors refill at the demotion.
+func TestClusterWithRoomAdmitsLocksBesideADemotedRack(t *testing.T) {
+	const serverCount, rackCount, capBytes = 6, 3, 4 << 20
+	c := &testCluster{t: t, now: time.Second, view: view.View{Epoch: 1, GroupDigits: resource.DefaultGroupDigits}}
+	for index := range serverCount {
+		c.view.Members = append(c.view.Members, view.Member{ID: view.MemberID(index + 1), Node: uint32(index + 1), CapBytes: capBytes})
+	}
+	c.view.Shards = view.AssignShards(make([]view.Shard, 64), c.view.Members, nil, 1)
+	for _, server := range c.view.Members {
+		c.startEngine(server, placement.Options{})
+	}
+	changeView := func(change func(index int, server *view.Member)) {
+		c.view.Epoch++
+		c.view.Members = slices.Clone(c.view.Members)
+		for index := range c.view.Members {
+			change(index, &c.view.Members[index])
+		}
+		serving := slices.DeleteFunc(slices.Clone(c.view.Members), func(server view.Member) bool { return server.IsDemoted() })
+		c.view.Shards = view.AssignShards(c.view.Shards, serving, nil, c.view.Epoch)
+		c.applyView()
+		c.advanceTime(5 * time.Second)
+	}
+	changeView(func(index int, server *view.Member) { server.Rack = fmt.Sprint(index % rackCount) })
+	c.joinWorkers(1, 16*capBytes)
+	readAsset := func(index int) wire.Event {
+		c.lock(serverCount, 1, formatAssetName(index), resource.PR, 0)
+		events := c.exchange()
+		if len(events) == 0 {
+			events = c.advanceTime(time.Second)
+		}
+		return events[0]
+	}
+	index := 0
+	for ; c.sumLoad().UsedBytes < serverCount*c.engines[0].node.Memory.Admission*85/100; index++ {
+		readAsset(index)
+	}
+	changeView(func(index int, server *view.Member) {
+		if index%rackCount == 2 {
+			server.DemotedEpoch, c.removed = c.view.Epoch, append(c.removed, c.engines[index])
+		}
+	})
+	for end := index + 100; index < end; index++ {
+		if event := readAsset(index); event.Type != wire.EventGranted {
+			t.Fatalf("the answer is %+v (%s), expected a grant", event, event.Payload)
+		}
 	}
 }

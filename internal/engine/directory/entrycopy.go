@@ -73,6 +73,7 @@ func (d *Directory) handleEntryCopy(sender view.MemberID, message peer.EntryCopy
 		return
 	}
 	groupCell, entry := d.findEntryByKey(message.Hash, message.Key)
+	previousBytes := d.Memory.GetUsedBytes()
 	if entry == nil {
 		if !d.Memory.CanAllocate(store.CountGroupCells(len(message.Key)), d.receiver.getMemoryLimit(index)) {
 			d.receiver.giveUp(index)
@@ -83,6 +84,9 @@ func (d *Directory) handleEntryCopy(sender view.MemberID, message peer.EntryCopy
 	d.importState(groupCell, &message.State)
 	for position := range message.Users.Len() {
 		d.addUser(entry, message.Users.Get(position))
+	}
+	if d.receiver.copies[index].phase != copyComplete { // else the group is new
+		d.RecordRebuild(d.Memory.GetUsedBytes() - previousBytes)
 	}
 }
 

@@ -146,6 +146,7 @@ func (d *Directory) enterReport(shard *shardState, source *reporter, message *pe
 		return
 	default:
 		groupCell, entry = d.createEntry(message.Hash, message.Key, entryPending)
+		d.RecordRebuild(store.ToBytes(store.CountGroupCells(len(message.Key))))
 	}
 	if message.IsUser {
 		d.addUser(entry, source.id)

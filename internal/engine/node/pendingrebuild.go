@@ -45,7 +45,7 @@ func (n *Node) followAbsentServers() {
 	n.updateClusterExcess()
 }
 
-// RecordRebuild follows the rebuild of a group of the given size.
+// RecordRebuild follows the rebuild of a group, or of a directory entry or its backup, of the given size.
 func (n *Node) RecordRebuild(bytes int64) {
 	if n.countPendingRebuildBytes() > 0 {
 		n.reserve.pending.limitFraction += float64(bytes) / float64(n.CapBytes)
