@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 	"weak"
@@ -15,6 +16,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
 // Lock is a granted lock on all names of a file. It is safe for concurrent use.
@@ -203,9 +205,9 @@ func (l *Lock) requestName(
 	ctx context.Context, target loftlock.Resource, mode loftlock.Mode, options []loftlock.Option,
 ) (*loftlock.Lock, error) {
 	granted, err := l.client.Lock(ctx, target, mode, options...)
-	if l.resolution.IsOnMount() && errors.Is(err, loftlock.ErrWouldBlock) {
+	if resolution := l.resolution; resolution.IsOnMount() && errors.Is(err, loftlock.ErrWouldBlock) {
 		// The holder may be a closed file, which the kernel reports to its mount asynchronously.
-		if err := callStorage(ctx, l.resolution.waitForCloses); err != nil {
+		if err := callStorage(ctx, func() error { return resolution.waitForCloses(target.Name) }); err != nil {
 			return nil, err
 		}
 		granted, err = l.client.Lock(ctx, target, mode, options...)
@@ -231,8 +233,11 @@ func (l *Lock) requestPossibleLink(
 	return granted, err
 }
 
-// waitForCloses reads barrierAttribute of the file, unless that is missing.
-func (r *Resolution) waitForCloses() error {
+// waitForCloses passes the barriers of the file and of failedName, unless their objects are missing.
+func (r *Resolution) waitForCloses(failedName string) error {
+	if strings.HasPrefix(failedName, "entry/") { // After an error, the next try-lock still reports the conflict.
+		_, _ = readMountAttribute(path.Dir(r.Path), barrierAttribute+"."+resource.FormatLeafChecksum(path.Base(r.Path)))
+	}
 	if _, err := readMountAttribute(r.Path, barrierAttribute); !isMissing(err) {
 		return err
 	}

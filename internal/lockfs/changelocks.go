@@ -3,7 +3,11 @@ package lockfs
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"strings"
+	"sync"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
 	clientsession "github.com/lofthouse-pictures/loftlock/internal/client/session"
@@ -186,6 +190,30 @@ func (l *changeLocks) tryLocks(targets []loftlock.Resource, mode loftlock.Mode) 
 		}
 	}
 	return failed, err
+}
+
+// barrierTimeout bounds passBarriers. A mount may be silent, or wait for the locks that the change holds.
+const barrierTimeout = time.Second
+
+// passBarriers ends the proxies of finished writers, and the flocks of closed files, among the holders in dumps.
+// It reports whether there can have been any.
+func (l *changeLocks) passBarriers() (hasPassed bool) {
+	ctx, cancel := context.WithTimeout(l.ctx, barrierTimeout)
+	defer cancel()
+	names := map[string]bool{}
+	for target := range l.dumps {
+		if (strings.HasPrefix(target.Name, entryFamily) || strings.HasPrefix(target.Name, flockFamily)) && len(l.getHolders(target)) > 0 {
+			names[target.Name] = true
+		}
+	}
+	for batch := range slices.Chunk(slices.Collect(maps.Keys(names)), maxPendingLockCount) {
+		var passes sync.WaitGroup
+		for _, name := range batch {
+			passes.Go(func() { _ = l.fs.getNameBarrier(name).pass(ctx) }) // After a failure, the next attempt finds the same holder.
+		}
+		passes.Wait()
+	}
+	return len(names) > 0
 }
 
 // unlockResource releases the try-lock of target, if there is one, and waits for the confirmation.

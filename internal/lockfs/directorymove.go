@@ -182,13 +182,64 @@ func (c *pathChange) checkArrivingFiles(m move, holders []loftlock.LockEntry) er
 	return nil
 }
 
-// coverMovedFiles adds the proxies for the locks of writers below the source, which lose their paths. Each needs its entry name.
-// That does not cover a file with several links, whose holders are searched by their paths.
-func (c *pathChange) coverMovedFiles(m move, writers []loftlock.LockEntry) error {
-	prefix := c.getPathNames(m.source)[1] + "/"
-	locks, err := c.listNodeLocks(writers, prefix, entryFamily, flockFamily)
-	if err != nil {
-		return err
+// maxFilterDirectoryCount is the limit of LockFilter.Directories.
+const maxFilterDirectoryCount = 16
+
+// neededName is a name that a writer's lock below a renamed directory must have.
+type neededName struct {
+	held  loftlock.ListedLock
+	name  string
+	inode uint64
+}
+
+// listNeededNames returns the names for the writers among locks that are below prefix, which is the path of directory.
+// Each needs its entry name. That does not cover a file with several links, whose holders are searched by their paths.
+func (c *pathChange) listNeededNames(directory *node, prefix string, locks []loftlock.ListedLock, cache map[string]*movedFile) (needed []neededName, err error) {
+	for _, held := range locks {
+		relativePath, isBelow := strings.CutPrefix(held.Name, prefix)
+		if !isBelow || held.IsWaiting || !isWriter(held.LockEntry) {
+			continue
+		}
+		if cache[relativePath] == nil {
+			file, err := c.findMovedFile(directory, relativePath)
+			if err != nil && !errors.Is(err, unix.ELOOP) {
+				return nil, err
+			}
+			cache[relativePath] = &file
+		}
+		file := cache[relativePath]
+		if file.entryName != "" {
+			needed = append(needed, neededName{held, file.entryName, file.stat.Ino})
+		}
+		if file.hasOtherLinks() {
+			needed = append(needed, neededName{held, file.flockName, file.stat.Ino})
+		}
+	}
+	return needed, nil
+}
+
+// coverMovedFiles adds the proxies for the locks of writers below the source, which lose their paths.
+func (c *pathChange) coverMovedFiles(m move, writers []loftlock.LockEntry) (err error) {
+	prefix, cache := c.getPathNames(m.source)[1]+"/", map[string]*movedFile{}
+	var locks []loftlock.ListedLock
+	var needed []neededName
+	// One listing must have both the paths and their needed names. The nodes can have far more locks in other directories.
+	for directories := map[string]bool{prefix: true, formatEntryName(m.file.inode, ""): true}; ; {
+		listedCount, filter := len(directories), []string{prefix, entryFamily, flockFamily}
+		if listedCount <= maxFilterDirectoryCount {
+			filter = slices.Collect(maps.Keys(directories))
+		}
+		if locks, err = c.listNodeLocks(writers, filter...); err != nil {
+			return err
+		} else if needed, err = c.listNeededNames(m.file, prefix, locks, cache); err != nil {
+			return err
+		}
+		for _, next := range needed {
+			directories[path.Dir(next.name)+"/"] = true
+		}
+		if listedCount > maxFilterDirectoryCount || len(directories) == listedCount {
+			break
+		}
 	}
 	type request struct {
 		node uint32
@@ -198,27 +249,13 @@ func (c *pathChange) coverMovedFiles(m move, writers []loftlock.LockEntry) error
 	for _, lock := range locks { // A waiter resolves its path again.
 		isRequested[request{lock.Node, proxyKey{c.getResource(lock.Name, lock.Kind), lock.PID}}] = true
 	}
-	for _, held := range locks {
-		relativePath, isBelow := strings.CutPrefix(held.Name, prefix)
-		if !isBelow || held.IsWaiting || !isWriter(held.LockEntry) {
+	for _, next := range needed {
+		held, target := next.held, c.getResource(next.name, next.held.Kind)
+		if isRequested[request{held.Node, proxyKey{target, held.PID}}] {
 			continue
 		}
-		file, err := c.findMovedFile(m.file, relativePath)
-		if err != nil && !errors.Is(err, unix.ELOOP) {
+		if err := c.addProxy(target, next.inode, held.Name, held.LockEntry); err != nil {
 			return err
-		}
-		needed := []string{file.entryName}
-		if file.hasOtherLinks() {
-			needed = append(needed, file.flockName)
-		}
-		for _, name := range needed {
-			target := c.getResource(name, held.Kind)
-			if name == "" || isRequested[request{held.Node, proxyKey{target, held.PID}}] {
-				continue
-			}
-			if err := c.addProxy(target, file.stat.Ino, held.Name, held.LockEntry); err != nil {
-				return err
-			}
 		}
 	}
 	return nil

@@ -37,6 +37,8 @@ type pathChange struct {
 	proxies []*proxyLock
 	// outdated has the proxies that the change makes unnecessary.
 	outdated []*proxyLock
+	// waitingRuns has the holders for which isWaitingRun has returned true.
+	waitingRuns []loftlock.LockEntry
 }
 
 // move is a file that gets a name. source has no parent for a new link, and file is nil for a new symbolic link.
@@ -67,14 +69,18 @@ func (c *pathChange) run(moves []move, removed []*node, change func() error) (er
 	}
 	ctx, cancel := c.from.newContext(fs.lifetime, false)
 	defer cancel()
+	hasPassedBarriers := false
 	for startTime, delay := time.Now(), pathPollInterval; ; delay = min(2*delay, maxAttemptDelay) {
-		c.changeLocks, c.proxies, c.outdated = newChangeLocks(ctx, fs), nil, nil
+		c.changeLocks, c.proxies, c.outdated, c.waitingRuns = newChangeLocks(ctx, fs), nil, nil, nil
 		err = c.checkChange(moves, removed)
 		if err == nil {
 			break
 		}
 		if c.endAttempt(false); ctx.Err() != nil {
 			return context.Cause(ctx)
+		} else if errors.Is(err, unix.EBUSY) && !hasPassedBarriers && c.passBarriers() {
+			hasPassedBarriers = true
+			continue
 		} else if !errors.Is(err, unix.EBUSY) || !c.hasDoubt && (!errors.Is(err, errUncovered) || time.Since(startTime) > uncoveredTimeout) {
 			return err
 		}
@@ -429,12 +435,40 @@ func (c *pathChange) checkSymlinkArrival(m move, destination lockedPath) error {
 	return nil
 }
 
+// isWaitingRun reports whether holder is a `run` that waits for another of its names. It has one request, and resolves
+// that again before its command starts. Any other process may wait for one lock while it writes under another.
+func (c *pathChange) isWaitingRun(holder loftlock.LockEntry, kind loftlock.Kind) (bool, error) {
+	isOfProcess := func(entry loftlock.LockEntry) bool { return entry.Node == holder.Node && entry.PID == holder.PID }
+	if slices.ContainsFunc(c.waitingRuns, isOfProcess) {
+		return true, nil
+	} else if !accesslock.IsRun(holder) {
+		return false, nil
+	}
+	listing, err := c.fs.client.ListLocks(c.ctx, loftlock.LockFilter{
+		Node: holder.Node, PID: holder.PID, Lockspace: c.fs.lockspace, Kind: &kind, WaitingOnly: true, Limit: 1,
+		Directories: []string{pathFamily, sourceFamily, entryFamily, flockFamily},
+	})
+	if err != nil || len(listing.Locks) == 0 {
+		return false, c.ctx.Err()
+	}
+	// A proxy has the same process, but waits only in a conversion.
+	dump, err := c.fs.queryLocks(c.ctx, c.getResource(listing.Locks[0].Name, kind))
+	if err != nil || dump.DemotedNode != 0 || dump.OmittedCount > 0 || slices.ContainsFunc(dump.Granted, isOfProcess) ||
+		!slices.ContainsFunc(dump.Waiting, isOfProcess) {
+		return false, err
+	}
+	c.waitingRuns = append(c.waitingRuns, holder)
+	return true, nil
+}
+
 // addProxy takes target for the writer of heldName. inode is that of the file, or zero if it does not exist.
 // Only the writer's job may need that. Another node's proxy would end with a drain or failure that leaves the writer its lock.
 // And a writer that has yet to request target would wait for its proxy.
 func (c *pathChange) addProxy(target loftlock.Resource, inode uint64, heldName string, writer loftlock.LockEntry) error {
 	if !c.isOwn(writer) {
-		if writer.AgeSeconds > 1 {
+		if isWaiting, err := c.isWaitingRun(writer, target.Kind); err != nil || isWaiting {
+			return err
+		} else if writer.AgeSeconds > 1 {
 			return unix.EBUSY
 		}
 		return errUncovered

@@ -25,6 +25,7 @@ func TestChangesUnderPathLocks(t *testing.T) {
 		"Refused": testChangesThatGiveTwoHolders, "Admitted": testChangesWithOneHolder,
 		"ArrivingFiles": testDirectoryBringsLockedFile, "CreatedFiles": testChangesOfCreatedFiles, "LaterFiles": testChangesAfterDirectoryRename,
 		"LargeSet": testDirectoryOfLargeSetIsRenamed, "TraversedLinks": testTraversedLinksStay,
+		"FinishedWriter": testChangesAfterWriterHasExited, "WaitingSet": testMemberOfWaitingSetIsRenamed,
 	})
 	testCreatedFileIsRenamed(f) // It replaces a mount, which must outlast a subtest.
 }
@@ -141,6 +142,56 @@ func testChangesAfterDirectoryRename(f *fixture) {
 		job.finish()
 		shell.runLine("$L run -w60 later/" + test.contended + " true")
 	}
+}
+
+func testChangesAfterWriterHasExited(f *fixture) {
+	shell := f.startJob(1)
+	for index, test := range []struct{ writer, next string }{
+		{"touch staging/frame; mv staging final", "mv final/frame final/other"},
+		{"touch staging/frame; mv staging final", "ln final/frame latest"},
+		{"touch staging/frame; mv staging/frame first", "$L run second mv first second"},
+		{"mv staging final", "$L run -n final/frame true"},
+		{"mv staging final; touch final/frame", "flock -n final/frame true"},
+	} {
+		shell.runLine(fmt.Sprintf("(mkdir finished-%[1]d && cd finished-%[1]d && $L run staging/frame sh -ec 'mkdir staging; %s' && %s)",
+			index, test.writer, test.next))
+	}
+}
+
+func testMemberOfWaitingSetIsRenamed(f *fixture) {
+	f.runScript(`cd "$1"; mkdir waiting; touch waiting/first waiting/second`)
+	client, shell := clustertest.Dial(f, f.cluster, 3), f.startJob(3)
+	waitForWaiter := func(job *shellJob) {
+		clustertest.WaitUntil(f, "the job waits for a flock name", func() bool {
+			listing, err := client.ListLocks(f.Context(), loftlock.LockFilter{WaitingOnly: true, Directories: []string{flockFamily}})
+			return err == nil && slices.ContainsFunc(listing.Locks, func(lock loftlock.ListedLock) bool {
+				return slices.Contains(listProcesses(uint32(lock.PID)), int32(job.pid))
+			})
+		})
+	}
+	// The set first requests the lower flock name.
+	names := []string{"waiting/first", "waiting/second"}
+	slices.SortFunc(names, func(first, second string) int {
+		var firstStat, secondStat unix.Stat_t
+		f.check(errors.Join(unix.Stat(f.mounts[0].getPath(first), &firstStat), unix.Stat(f.mounts[0].getPath(second), &secondStat)))
+		return strings.Compare(formatFlockName(firstStat.Ino), formatFlockName(secondStat.Ino))
+	})
+	flocked := f.openFile(f.mounts[0].getPath(names[0]), os.O_RDONLY)
+	f.check(setFlock(flocked, unix.LOCK_EX))
+	set := f.startJob(2, "--write", names[0], "--write", names[1], "--")
+	waitForWaiter(set)
+	shell.runLine(isBusy + "; mv " + names[1] + " waiting/moved")
+	f.check(setFlock(flocked, unix.LOCK_UN))
+	set.runLine("$L run -w60 waiting/moved true")
+
+	// The proxy waits behind the nested lock, under the process of the writer, whose second file has only its path.
+	writer, nested := f.startJob(1, "waiting/created"), f.TempDir()
+	writer.runLine("cd waiting; touch created; mv created renamed; touch created; mkfifo " + nested + "/start " + nested + "/stop")
+	nestedResult := writer.startLine(fmt.Sprintf("$L run renamed sh -c 'echo >%[1]s/start; cat %[1]s/stop'", nested))
+	shell.runLine("cat " + nested + "/start")
+	waitForWaiter(writer)
+	shell.runLine("is_busy mv waiting/created waiting/stolen; status=$?; echo >" + nested + "/stop; [ $status = 0 ]")
+	f.check(f.waitForResult(nestedResult))
 }
 
 // The names exceed the size of one listing.

@@ -59,7 +59,7 @@ func (f *pathHolderFinder) waitForNameHolders(ctx context.Context, request advis
 		case !request.isBlocking && (hasPassedBarrier || !strings.HasPrefix(name.Name, entryFamily)):
 			return loftlock.ErrWouldBlock
 		case !request.isBlocking: // The holder may be a proxy whose origin has ended.
-			if err := f.fs.advisory.getCloseBarrier(request.node).pass(ctx); err != nil {
+			if err := f.fs.getNameBarrier(name.Name).pass(ctx); err != nil {
 				return err
 			}
 			hasPassedBarrier = true

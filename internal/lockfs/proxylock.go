@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	clientsession "github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs/accesslock"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 )
 
@@ -199,15 +201,42 @@ func (fs *fileSystem) startProxies(proxies []*proxyLock, areNeeded bool) {
 			}
 			fs.addProxy(p)
 			go p.pollWhileBlocking()
-			if p.Inode != 0 { // A try-lock that has failed passes this barrier, and tries again.
-				closes := barrier{fs.client, loftlock.Resource{Lockspace: fs.lockspace, Name: fmt.Sprint(closeFamily, "/", p.Inode)}, &fs.gate}
-				barriers = append(barriers, closes.hold(p.lifetime, func() { p.releaseIfEnded() }, nil))
+			names := []string{p.proxied.Name}
+			if p.Inode != 0 {
+				names = slices.Compact(append(names, formatFlockName(p.Inode)))
+			}
+			for _, name := range names { // A try-lock that has failed passes one of these barriers, and tries again.
+				barriers = append(barriers, fs.getNameBarrier(name).hold(p.lifetime, func() { p.releaseIfEnded() }, nil))
 			}
 		}
 		for _, isQueued := range barriers {
 			<-isQueued
 		}
 	}
+}
+
+// getNameBarrier returns the barrier that ends the outdated proxies of name, which is a flock name or an entry name.
+func (fs *fileSystem) getNameBarrier(name string) barrier {
+	if entry, isEntry := strings.CutPrefix(name, entryFamily+"/"); isEntry {
+		parent, leaf, _ := strings.Cut(entry, "/")
+		return fs.getEntryBarrier(parent, resource.FormatLeafChecksum(leaf))
+	}
+	return barrier{fs.client, loftlock.Resource{Lockspace: fs.lockspace, Name: closeFamily + strings.TrimPrefix(name, flockFamily)}, &fs.gate}
+}
+
+// getEntryBarrier takes the checksum of the entry's leaf, since the leaf may not fit in the name of an extended attribute.
+func (fs *fileSystem) getEntryBarrier(parentInode, leafChecksum string) barrier {
+	return barrier{fs.client, loftlock.Resource{Lockspace: fs.lockspace, Name: closeFamily + "/" + parentInode + "/" + leafChecksum}, &fs.gate}
+}
+
+// passEntryBarrier serves a client whose try-lock of an entry of directory has failed, and takes at most tryTimeout.
+func (fs *fileSystem) passEntryBarrier(from caller, directory *node, leafChecksum string) error {
+	ctx, cancel := fs.advisory.newAdvisoryContext(advisoryRequest{from: from, mode: loftlock.EX})
+	defer cancel()
+	if err := fs.getEntryBarrier(fmt.Sprint(directory.inode), leafChecksum).pass(ctx); !isTryTimeout(ctx, err) {
+		return err
+	}
+	return nil
 }
 
 func (fs *fileSystem) addProxy(p *proxyLock) {
@@ -244,6 +273,7 @@ func (p *proxyLock) pollWhileBlocking() {
 const maxHeldSampleCount = 8
 
 // pollProxies releases the proxies whose holders have ended, until none is left. A set can have 100,000, which end together.
+// A proxy that it skips ends with the first request for its name.
 func (fs *fileSystem) pollProxies() {
 	for t := &fs.proxies; sleepContext(fs.lifetime, idleProxyInterval) == nil; {
 		t.mutex.Lock()

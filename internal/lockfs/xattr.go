@@ -96,6 +96,9 @@ func (fs *fileSystem) getVirtualAttribute(from caller, nodeID uint64, key string
 		case "barrier":
 			return fs.advisory.passCloseBarrier(from, target)
 		default:
+			if leafChecksum, isBarrier := strings.CutPrefix(key, "barrier."); isBarrier {
+				return fs.passEntryBarrier(from, target, leafChecksum)
+			}
 			return unix.ENODATA
 		}
 		if copy(value, content) < len(content) {

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import binascii
 import contextlib
 import functools
 import math
@@ -434,7 +435,7 @@ class Hold:
             elif isinstance(error, Timeout) and self.is_try and needs_barrier:
                 # The holder may be a closed file, which the kernel reports asynchronously.
                 path = self.resolution.path
-                yield self._create_call(functools.partial(_wait_for_closes, path))
+                yield self._create_call(functools.partial(_wait_for_closes, path, name.name))
                 needs_barrier = False
             else:
                 raise error
@@ -541,7 +542,13 @@ def _select_intention_mode(modes: Iterable[Mode]) -> Mode:
     return max(modes, key=lambda mode: (mode.covers(Mode.CW), mode))
 
 
-def _wait_for_closes(path: bytes) -> None:
+def _wait_for_closes(path: bytes, failed_name: bytes) -> None:
+    if failed_name.startswith(b"entry/"):
+        directory, leaf = os.path.split(path)
+        try:
+            os.getxattr(directory, f"{_BARRIER_ATTRIBUTE}.{binascii.crc32(leaf):08x}")
+        except OSError as error:  # The next try-lock still reports the conflict.
+            reraise_interrupt(error)
     try:
         os.getxattr(path, _BARRIER_ATTRIBUTE)
     except OSError as error:

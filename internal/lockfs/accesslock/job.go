@@ -18,6 +18,11 @@ func IsSupervisor(holder loftlock.LockEntry) bool {
 	return strings.HasPrefix(holder.Command, supervisorPrefix)
 }
 
+// IsRun reports whether holder is the process that holds the lock of `loftlock run`, with or without --close.
+func IsRun(holder loftlock.LockEntry) bool {
+	return IsSupervisor(holder) || strings.HasPrefix(holder.Command, "run-o:")
+}
+
 // JobLock is a granted lock of the caller's process or of an ancestor.
 type JobLock struct {
 	Resource loftlock.Resource
