@@ -21,24 +21,29 @@ type simQuorumFile struct {
 	resumeTime, repairTime time.Duration
 	// accessedNodes has the nodes that have used the file.
 	accessedNodes []uint32
+	// interceptAccess, if set, precedes each access of node, and returns its error.
+	interceptAccess func(node uint32, isWrite bool) error
 }
 
 func (s *simulator) accessQuorumFile(p *simProcess, output *Output) {
 	file := &s.quorumFile
-	access := func(use func(err error)) {
+	access := func(isWrite bool, use func(err error)) {
 		if !slices.Contains(file.accessedNodes, p.host.node) {
 			file.accessedNodes = append(file.accessedNodes, p.host.node)
 		}
 		s.schedule(min(max(0, file.resumeTime-s.now), DefaultFailureTimeout)+s.drawDuration(3*time.Millisecond), func() {
-			if s.now < max(file.resumeTime, file.repairTime) {
+			switch {
+			case s.now < max(file.resumeTime, file.repairTime):
 				use(errors.New("the storage has failed"))
-			} else {
+			case file.interceptAccess != nil:
+				use(file.interceptAccess(p.host.node, isWrite))
+			default:
 				use(nil)
 			}
 		})
 	}
 	if nodes := output.QuorumReads; len(nodes) > 0 {
-		access(func(err error) {
+		access(false, func(err error) {
 			records := map[uint32]quorumfile.Record{}
 			for _, node := range nodes {
 				records[node] = file.records[node]
@@ -47,7 +52,7 @@ func (s *simulator) accessQuorumFile(p *simProcess, output *Output) {
 		})
 	}
 	if update := output.QuorumUpdate; update != nil {
-		access(func(err error) {
+		access(true, func(err error) {
 			latest, conflict := update.Record.RaiseGeneration(file.records[quorumfile.GenerationNode])
 			conflict = errors.Join(conflict, update.Check(file.records[update.Node]))
 			// A write that has failed, or whose daemon has ended, may still take effect.
