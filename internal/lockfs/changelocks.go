@@ -12,6 +12,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 	clientsession "github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -83,6 +84,10 @@ func (l *changeLocks) lockOrList(targets ...loftlock.Resource) error {
 	var shared []loftlock.Resource
 	for _, target := range failed {
 		switch holders := l.getHolders(target); {
+		case isTruncated(l.dumps[target]) && !slices.ContainsFunc(holders, isWriter):
+			if err := l.addOmittedReaders(target); err != nil {
+				return err
+			}
 		case len(holders) == 0 || !linksearch.HasAllHolders(l.dumps[target]):
 			l.addUnknownHolder(target)
 		case !slices.ContainsFunc(holders, isWriter):
@@ -111,11 +116,31 @@ func (l *changeLocks) listOrLock(targets ...loftlock.Resource) error {
 
 func isWriter(holder loftlock.LockEntry) bool { return holder.Mode.Covers(loftlock.CW) }
 
+func isTruncated(dump loftlock.LockDump) bool {
+	return dump.DemotedNode == 0 && dump.OmittedCount > 0 && len(dump.Granted) >= minTruncatedCount
+}
+
 func (l *changeLocks) addUnknownHolder(target loftlock.Resource) {
 	dump := l.dumps[target]
-	isTruncated := dump.DemotedNode == 0 && dump.OmittedCount > 0 && len(dump.Granted) >= minTruncatedCount
+	l.hasDoubt = l.hasDoubt || !isTruncated(dump)
 	dump.Granted = append(dump.Granted, unknownHolder)
-	l.dumps[target], l.hasDoubt = dump, l.hasDoubt || !isTruncated
+	l.dumps[target] = dump
+}
+
+// addOmittedReaders adds one holder for those that the dump of target omits. It is a reader if a try-lock shows that there is no writer.
+func (l *changeLocks) addOmittedReaders(target loftlock.Resource) error {
+	readerMode, tryMode := loftlock.PR, loftlock.PR
+	if strings.HasPrefix(target.Name, resource.FormatTreeName("")) { // A writer's intention lock has PR.
+		readerMode, tryMode = loftlock.CR, loftlock.CW
+	}
+	failed, err := l.tryLocks([]loftlock.Resource{target}, tryMode)
+	if dump := l.dumps[target]; len(failed) == 0 {
+		dump.Granted = append(dump.Granted, loftlock.LockEntry{Mode: readerMode})
+		l.dumps[target] = dump
+	} else {
+		l.addUnknownHolder(target)
+	}
+	return err
 }
 
 func newDumpRequest(target loftlock.Resource) wire.AdminRequest {

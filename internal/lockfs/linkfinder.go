@@ -48,12 +48,22 @@ const unknownInode = 0
 
 // findLockedLinks searches all path locks of kind for those that may lead to one of files, and returns their names by inode number.
 // files has the entry name by which each was last found, and changeTime is the latest of their st_ctime.
-func (f linkFinder) findLockedLinks(ctx context.Context, kind loftlock.Kind, files map[uint64]string, changeTime time.Time) (map[uint64][]string, error) {
+// It asks only nodes, or all members if that is empty.
+func (f linkFinder) findLockedLinks(
+	ctx context.Context, kind loftlock.Kind, files map[uint64]string, changeTime time.Time, nodes ...uint32,
+) (map[uint64][]string, error) {
+	if len(nodes) == 0 {
+		nodes = []uint32{0}
+	}
 	fs, names := f.fs, map[uint64][]string{}
 	search := linksearch.Search{Client: fs.client, ChangeTime: changeTime, ReadDirectory: fs.readNamedDirectory}
 	search.Roots = []string{sourceFamily + path.Clean(fs.source.pathInFileSystem)}
-	listHolders := func(family string) ([]loftlock.ListedLock, error) {
-		holders, err := search.ListHolders(ctx, loftlock.LockFilter{Lockspace: fs.lockspace, Kind: &kind, Directories: []string{family}})
+	listHolders := func(family string) (holders []loftlock.ListedLock, err error) {
+		for index := 0; index < len(nodes) && err == nil; index++ {
+			var ofNode []loftlock.ListedLock
+			ofNode, err = search.ListHolders(ctx, loftlock.LockFilter{Node: nodes[index], Lockspace: fs.lockspace, Kind: &kind, Directories: []string{family}})
+			holders = append(holders, ofNode...)
+		}
 		return slices.DeleteFunc(holders, func(holder loftlock.ListedLock) bool { return isChangeLock(holder.LockEntry) }), err
 	}
 	for family, mountRoot := range map[string]string{pathFamily: "/", sourceFamily: fs.source.pathInFileSystem} {

@@ -404,9 +404,37 @@ func (c *pathChange) coverWriters(file *node, flock loftlock.Resource, holders [
 	return nil
 }
 
+// maxAskedNodeCount is the number of nodes up to which a search asks one after another, instead of all members at once.
+const maxAskedNodeCount = 16
+
+// listNodesWithPathLocks returns the nodes that hold the intention lock above all paths, or nil if they are unknown or too many.
+// The change then need not wait for a silent node that has none.
+func (c *pathChange) listNodesWithPathLocks() (nodes []uint32, err error) {
+	for _, kind := range []loftlock.Kind{loftlock.Open, loftlock.Meta} { // The job of a tree lock on the root has the second kind.
+		dump, err := c.fs.queryLocks(c.ctx, c.getResource(resource.FormatTreeName(sourceFamily), kind))
+		if err != nil || dump.DemotedNode != 0 || dump.OmittedCount > 0 {
+			return nil, err
+		}
+		for _, holder := range dump.Granted {
+			nodes = append(nodes, holder.Node)
+		}
+	}
+	if nodes = slices.Compact(slices.Sorted(slices.Values(nodes))); len(nodes) > maxAskedNodeCount {
+		return nil, nil
+	}
+	return nodes, nil
+}
+
 // findLinks returns a function that returns the locked names that may lead to one of files; see linkFinder.findLockedLinks.
 func (c *pathChange) findLinks(kind loftlock.Kind, files map[uint64]string, changeTime time.Time) (func(inode uint64) []loftlock.Resource, error) {
-	names, err := linkFinder{c.fs, true}.findLockedLinks(c.ctx, kind, files, changeTime)
+	nodes, err := c.listNodesWithPathLocks()
+	if err != nil {
+		return nil, err
+	}
+	names, err := linkFinder{c.fs, true}.findLockedLinks(c.ctx, kind, files, changeTime, nodes...)
+	if errors.Is(err, loftlock.ErrInvalid) { // One of nodes has left, or this one has yet to learn of its join.
+		names, err = linkFinder{c.fs, true}.findLockedLinks(c.ctx, kind, files, changeTime)
+	}
 	if errors.Is(err, linksearch.ErrUnexamined) {
 		err = unix.EBUSY
 	}

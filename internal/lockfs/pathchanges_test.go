@@ -15,6 +15,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
 
@@ -26,6 +27,7 @@ func TestChangesUnderPathLocks(t *testing.T) {
 		"ArrivingFiles": testDirectoryBringsLockedFile, "CreatedFiles": testChangesOfCreatedFiles, "LaterFiles": testChangesAfterDirectoryRename,
 		"LargeSet": testDirectoryOfLargeSetIsRenamed, "TraversedLinks": testTraversedLinksStay,
 		"FinishedWriter": testChangesAfterWriterHasExited, "WaitingSet": testMemberOfWaitingSetIsRenamed,
+		"ManyReaders": testChangesBesideManyReaders,
 	})
 	testCreatedFileIsRenamed(f) // It replaces a mount, which must outlast a subtest.
 }
@@ -192,6 +194,55 @@ func testMemberOfWaitingSetIsRenamed(f *fixture) {
 	waitForWaiter(writer)
 	shell.runLine("is_busy mv waiting/created waiting/stolen; status=$?; echo >" + nested + "/stop; [ $status = 0 ]")
 	f.check(f.waitForResult(nestedResult))
+}
+
+// The readers exceed the size of a dump.
+func testChangesBesideManyReaders(f *fixture) {
+	const readerCount = 2100
+	f.runScript(`cd "$1"; mkdir -p readers/assets; touch readers/assets/texture`)
+	client, shell := clustertest.Dial(f, f.cluster, 2), f.startJob(1)
+	defer client.Close()
+	resolution, err := pathlock.Resolve(f.Context(), loftlock.File{Path: f.mounts[1].getPath("readers/assets/texture")})
+	f.check(err)
+	var members []loftlock.SetMember
+	for _, name := range resolution.Names {
+		members = append(members, loftlock.SetMember{Resource: name.Resource(loftlock.Write), Mode: loftlock.PR})
+		if strings.HasPrefix(name.Name, sourceFamily) {
+			name.Name = resource.FormatTreeName(strings.TrimSuffix(name.Name, "/texture"))
+			members = append(members, loftlock.SetMember{Resource: name.Resource(loftlock.Open), Mode: loftlock.CR})
+		}
+	}
+	for _, member := range members {
+		results := make(chan error, readerCount)
+		for range readerCount {
+			_, err := client.LockAsync(member.Resource, member.Mode, func(result loftlock.Result) { results <- result.Err })
+			f.check(err)
+		}
+		for range readerCount {
+			f.check(f.waitForResult(results))
+		}
+	}
+	shell.runLine(isBusy + "; cd readers; ln assets/texture link && rm link && mv assets/texture old && mv old assets/texture")
+	shell.runLine("mv assets other && mv other assets.old")
+	f.startJob(3, "readers/locked").runLine("true")
+	shell.runLine("is_busy mv assets.old/texture locked")
+}
+
+func TestSaveOfLinkedFilePassesSilentWorkerWithoutLocks(t *testing.T) {
+	t.Parallel()
+	skipWithoutFUSE(t)
+	const worker = nodeCount + 1
+	options := localcluster.Options{NodeCount: worker, WorkerCount: 1, FailureTimeout: restartOptions.FailureTimeout}
+	f := &fixture{TB: t, cluster: clustertest.Start(t, options), source: t.TempDir()}
+	f.mounts = append(f.mounts, f.startMount(1, t.TempDir()))
+	job := f.startJob(1, "saved")
+	job.runLine("touch cached; ln cached temporary")
+	f.check(f.cluster.PauseNode(worker))
+	job.runLine("mv temporary saved")
+	if _, isFenced := f.cluster.GetFenceTime(worker); isFenced {
+		t.Fatal("the rename has waited for the worker's fence")
+	}
+	f.check(f.cluster.ResumeNode(worker))
 }
 
 // The names exceed the size of one listing.
