@@ -55,10 +55,12 @@ func TestJobOfRunConnectsDuringARestart(t *testing.T) {
 }
 
 func testSignaledHelper(f *fixture) {
+	const firstRealTimeSignal = 34
 	d := f.startDriver()
 	d.expect(statusOK, "path 0 EX file")
 	for _, signal := range []unix.Signal{
 		unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGABRT, unix.SIGTSTP, unix.SIGUSR1, unix.SIGUSR2, unix.SIGALRM, unix.SIGXCPU, unix.SIGPIPE,
+		firstRealTimeSignal, firstRealTimeSignal + 1,
 	} {
 		d.signalHelper(signal)
 		d.waitUntil(statusOK, "check-paths 0")
@@ -150,6 +152,14 @@ func TestLocksAndWaitersOutlastRestarts(t *testing.T) {
 	f.holdPath("second", loftlock.EX)
 }
 
+func (f *fixture) waitUntilSaved(leaf string) {
+	f.Helper()
+	clustertest.WaitUntil(f, "the daemon has saved the locks", func() bool {
+		content, _ := os.ReadFile(f.cluster.GetSocketPath(hostNode) + ".locks")
+		return bytes.Contains(content, []byte(f.getPath(leaf)))
+	})
+}
+
 func TestStoppedHostKeepsItsLocksThroughACrash(t *testing.T) {
 	t.Parallel()
 	clustertest.RequireSocketDiagnostics(t)
@@ -157,10 +167,7 @@ func TestStoppedHostKeepsItsLocksThroughACrash(t *testing.T) {
 	d := f.startDriver()
 	d.expect(statusOK, "path 0 EX file")
 	requireSuccess(t, unix.Kill(d.pid, unix.SIGSTOP))
-	clustertest.WaitUntil(t, "the daemon has saved the locks", func() bool {
-		content, _ := os.ReadFile(f.cluster.GetSocketPath(hostNode) + ".locks")
-		return bytes.Contains(content, []byte(f.getPath("file")))
-	})
+	f.waitUntilSaved("file")
 	requireSuccess(t, f.cluster.KillNode(hostNode), f.cluster.RestartNode(f.ctx, hostNode))
 	_, err := clustertest.Dial(t, f.cluster, hostNode).Lock(f.ctx, loftlock.Resource{Name: "after the replay"}, loftlock.EX)
 	requireSuccess(t, err)

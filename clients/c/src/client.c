@@ -4,6 +4,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -76,6 +77,7 @@ void close_unused_connections(loftlock_client *client)
     if (client->has_helper_exited && client->granted_count == 0) {
         close_descriptor(&client->connections[0]);
         close_descriptor(&client->connections[1]);
+        close_descriptor(&client->directory_reserve);
     }
 }
 
@@ -98,7 +100,7 @@ void release_reference(loftlock_client *client)
         free_channel(channel);
     }
     struct descriptor *descriptors[] = {&client->control, &client->event_reader, &client->event_writer, &client->connections[0],
-                                        &client->connections[1]};
+                                        &client->connections[1], &client->directory_reserve};
     for (size_t index = 0; index < sizeof descriptors / sizeof *descriptors; index++)
         close_descriptor(descriptors[index]);
     if (client->lease_deadline != NULL)
@@ -149,7 +151,8 @@ static loftlock_status open_session(loftlock_client *client, const char *socket_
     client->socket_path = resolve_socket_path(socket_path);
     if (client->socket_path == NULL)
         return report_errno(LOFTLOCK_SYSTEM, "cannot resolve socket_path");
-    if (connect_to_daemon(&client->connections[0], client->socket_path, deadline))
+    if (open_socket(&client->connections[0]) && connect_to_daemon(client, &client->connections[0], deadline) &&
+        reserve_descriptors(client))
         return LOFTLOCK_OK;
     const char *hint = errno == ENOENT   ? " (start it, or name its socket in LOFTLOCK_SOCKET)"
                        : errno == EACCES ? " (only the socket's owner and group may)"
@@ -182,6 +185,15 @@ static loftlock_status start_helper(loftlock_client *client)
     return status;
 }
 
+static loftlock_status report_failed_start(void)
+{
+    char limit_cause[96] = "";
+    struct rlimit limit;
+    if (getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY)
+        snprintf(limit_cause, sizeof limit_cause, "the limit of address space, %llu MiB, may be too low, or ", (unsigned long long)limit.rlim_cur >> 20);
+    return report_error(LOFTLOCK_SYSTEM, "`loftlock library-helper` has exited at its start: %sthe program may be older than this library", limit_cause);
+}
+
 static loftlock_status wait_until_ready(loftlock_client *client, int64_t deadline)
 {
     const int64_t start_time = deadline - CONNECT_TIMEOUT_MS * MILLISECOND;
@@ -191,7 +203,7 @@ static loftlock_status wait_until_ready(loftlock_client *client, int64_t deadlin
         return report_error(LOFTLOCK_UNAVAILABLE, "the daemon at socket \"%s\" did not answer within %d ms", client->socket_path,
                             CONNECT_TIMEOUT_MS);
     if (receive_message(&client->control, &message) <= 0)
-        return report_error(LOFTLOCK_SYSTEM, "`loftlock library-helper` has exited at its start: the program may be older than this library");
+        return report_failed_start();
     if (message.header.type != CONTROL_READY)
         return report_error((loftlock_status)message.header.value, "%s", message.text);
     const int64_t helper_time = (int64_t)message.header.number;

@@ -65,6 +65,11 @@ struct loftlock_client {
     /* is_lost is set under the mutex, and before the locks can be released. */
     atomic_bool is_lost;
 
+    /* Only the monitor thread uses these while it runs. A host at its limit of descriptors must still reach the next daemon.
+     * So the attempt in connections is opened in advance, and directory_reserve keeps a number for the directory of a long socket_path. */
+    bool is_attempt_connected;
+    struct descriptor directory_reserve;
+
     /* mutex guards the fields below, and condition signals changes of is_lost and has_helper_exited. */
     pthread_mutex_t mutex;
     pthread_cond_t condition;
@@ -95,7 +100,9 @@ void close_unused_connections(loftlock_client *client);
 void wait_for_helper(loftlock_client *client, bool (*is_done)(const loftlock_client *));
 
 /* socket.c. The functions that return bool set errno after a failure. */
-bool connect_to_daemon(struct descriptor *result, const char *path, int64_t deadline);
+bool connect_to_daemon(loftlock_client *client, const struct descriptor *socket, int64_t deadline);
+/* Opens the descriptors that the next attempt to resume the session needs, unless they are open. */
+bool reserve_descriptors(loftlock_client *client);
 /* attachment may be NULL. */
 bool send_control(loftlock_client *client, struct message message, const struct descriptor *attachment, int64_t deadline);
 /* Returns the length like recv(2), without waiting, and terminates the text. */

@@ -11,13 +11,13 @@ static void connect_for_helper(loftlock_client *client)
     struct descriptor *attempt = &client->connections[!client->session_index];
     pthread_mutex_unlock(&client->mutex);
     /* Only this thread uses attempt until the helper has exited. */
-    close_descriptor(attempt);
-    const bool is_connected = connect_to_daemon(attempt, client->socket_path, 0);
-    const struct message answer = {.type = CONTROL_CONNECTION, .value = is_connected ? 0 : (uint32_t)errno};
-    if (!send_control(client, answer, is_connected ? attempt : NULL, NO_DEADLINE)) {
+    if (client->is_attempt_connected)
         close_descriptor(attempt);
+    const bool is_connected = reserve_descriptors(client) && connect_to_daemon(client, attempt, 0);
+    client->is_attempt_connected = is_connected;
+    const struct message answer = {.type = CONTROL_CONNECTION, .value = is_connected ? 0 : (uint32_t)errno};
+    if (!send_control(client, answer, is_connected ? attempt : NULL, NO_DEADLINE))
         send_control(client, (struct message){.type = CONTROL_CONNECTION, .value = (uint32_t)errno}, NULL, NO_DEADLINE);
-    }
 }
 
 static void handle_message(loftlock_client *client, const struct message_with_text *message)
@@ -28,6 +28,7 @@ static void handle_message(loftlock_client *client, const struct message_with_te
         return;
     }
     if (header->type == CONTROL_RENEWED) {
+        reserve_descriptors(client); /* Another thread may have taken the number of the previous connection. */
         send_control(client, (struct message){.type = CONTROL_ALIVE}, NULL, NO_DEADLINE);
         return;
     }
@@ -37,6 +38,8 @@ static void handle_message(loftlock_client *client, const struct message_with_te
     } else if (header->type == CONTROL_RESUMED) {
         close_descriptor(&client->connections[client->session_index]);
         client->session_index = !client->session_index;
+        client->is_attempt_connected = false;
+        reserve_descriptors(client);
     } else if (header->type == CONTROL_LOST) { /* The daemon may be waiting for the end of the connection. */
         mark_lost(client, message->text);
         client->granted_count = 0;

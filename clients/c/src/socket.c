@@ -26,19 +26,40 @@ static bool format_address(struct sockaddr_un *address, const char *path, struct
     return (size_t)snprintf(address->sun_path, capacity, "/proc/self/fd/%d/%s", directory->number, leaf) < capacity;
 }
 
-bool connect_to_daemon(struct descriptor *result, const char *path, int64_t deadline)
+static bool ensure_socket(struct descriptor *descriptor)
+{
+    if (is_descriptor_intact(descriptor))
+        return true;
+    close_descriptor(descriptor);
+    return open_socket(descriptor);
+}
+
+static bool reserve_directory(loftlock_client *client)
+{
+    return strlen(client->socket_path) < sizeof(struct sockaddr_un){0}.sun_path || ensure_socket(&client->directory_reserve);
+}
+
+bool reserve_descriptors(loftlock_client *client)
+{
+    return ensure_socket(&client->connections[!client->session_index]) && reserve_directory(client);
+}
+
+/* After a failure, socket can be used for another attempt. */
+bool connect_to_daemon(loftlock_client *client, const struct descriptor *socket, int64_t deadline)
 {
     struct descriptor directory = {0};
     struct sockaddr_un address = {.sun_family = AF_UNIX};
-    bool is_connected = format_address(&address, path, &directory) && open_socket(result);
-    while (is_connected && connect(result->number, (struct sockaddr *)&address, sizeof address) != 0) {
+    close_descriptor(&client->directory_reserve);
+    bool is_connected = format_address(&address, client->socket_path, &directory);
+    while (is_connected && connect(socket->number, (struct sockaddr *)&address, sizeof address) != 0) {
         is_connected = errno == EAGAIN && read_clock() < deadline;
         if (is_connected)
             poll_until(NULL, 0, read_clock() + BACKLOG_RETRY_DELAY);
     }
+    const int cause = errno;
     close_descriptor(&directory);
-    if (!is_connected)
-        close_descriptor(result);
+    reserve_directory(client);
+    errno = cause;
     return is_connected;
 }
 

@@ -23,6 +23,11 @@
 #define PROGRAM_VARIABLE "LOFTLOCK_PROGRAM"
 #define VARIABLE_PREFIX "LOFTLOCK_"
 
+/* The helper inherits the host's limit of address space. By default, glibc reserves an arena of 64 MB and a stack of
+ * RLIMIT_STACK for each of its threads, which need neither. A quarter of HELPER_STACK_LIMIT is for the environment. */
+#define ARENA_SETTING "MALLOC_ARENA_MAX=1"
+#define HELPER_STACK_LIMIT (UINT64_C(2) << 20)
+
 enum { STACK_SIZE = 256 << 10, MAX_CLOSED_DESCRIPTOR = 1 << 20, PASSED_COUNT = FIRST_UNUSED_DESCRIPTOR - CONTROL_DESCRIPTOR };
 
 /* The children run on another stack with the thread-local storage of their parent, so a sanitizer must not see them.
@@ -63,9 +68,19 @@ IN_CHILD static bool arrange_descriptors(const struct spawn *spawn)
     return true;
 }
 
+IN_CHILD static void lower_stack_limit(void)
+{
+    struct rlimit64 limit;
+    if (syscall(SYS_prlimit64, 0L, (long)RLIMIT_STACK, NULL, &limit) == 0 && limit.rlim_cur > HELPER_STACK_LIMIT) {
+        limit.rlim_cur = HELPER_STACK_LIMIT;
+        syscall(SYS_prlimit64, 0L, (long)RLIMIT_STACK, &limit, NULL);
+    }
+}
+
 IN_CHILD static int execute_helper(void *argument)
 {
     struct spawn *spawn = argument;
+    lower_stack_limit();
     /* In its own session the helper gets no signal from the terminal, and none for the host's process group. */
     if (syscall(SYS_setsid) >= 0 && arrange_descriptors(spawn))
         syscall(SYS_execve, spawn->program, spawn->arguments, spawn->environment);
@@ -120,13 +135,15 @@ static bool find_program(char program[PATH_MAX])
     return false;
 }
 
-/* Returns Loftlock's own variables. The host's others, such as LD_PRELOAD or GOMAXPROCS, are not meant for the helper. */
+/* Returns ARENA_SETTING and Loftlock's own variables. The host's others, such as LD_PRELOAD or GOMAXPROCS, are not meant for the helper. */
 static char **filter_environment(void)
 {
     size_t count = 0, kept_count = 0;
     while (environ != NULL && environ[count] != NULL)
         count++;
-    char **kept = calloc(count + 1, sizeof *kept);
+    char **kept = calloc(count + 2, sizeof *kept);
+    if (kept != NULL)
+        kept[kept_count++] = ARENA_SETTING;
     for (size_t index = 0; kept != NULL && index < count; index++) {
         if (strncmp(environ[index], VARIABLE_PREFIX, strlen(VARIABLE_PREFIX)) == 0)
             kept[kept_count++] = environ[index];

@@ -2,6 +2,7 @@
  * The words of a line are a command, the index of a lock, KEY=VALUE options, and arguments. */
 #include <fcntl.h>
 #include <poll.h>
+#include <pthread.h>
 #include <signal.h>
 #include <string.h>
 #include <sys/syscall.h>
@@ -9,7 +10,7 @@
 
 #include "check.h"
 
-enum { MAX_WORD_COUNT = LOFTLOCK_MAX_SET_SIZE + 16, LOCK_COUNT = 16 };
+enum { MAX_WORD_COUNT = LOFTLOCK_MAX_SET_SIZE + 16, LOCK_COUNT = 16, THREAD_COUNT = 128 };
 
 static loftlock_client *client;
 static loftlock_lock *locks[LOCK_COUNT];
@@ -68,6 +69,24 @@ static void fork_idle_child(int runs_handlers)
     syscall(SYS_exit_group, 0L);
 }
 
+static void *lock_and_unlock(void *name)
+{
+    loftlock_lock *lock;
+    CHECK_OK(loftlock_lock_name(client, name, LOFTLOCK_PR, NULL, &lock));
+    CHECK_OK(loftlock_unlock(lock));
+    return NULL;
+}
+
+/* Returns once each of THREAD_COUNT threads has had name in PR. */
+static void lock_in_threads(char *name)
+{
+    pthread_t threads[THREAD_COUNT];
+    for (int index = 0; index < THREAD_COUNT; index++)
+        CHECK(pthread_create(&threads[index], NULL, lock_and_unlock, name) == 0);
+    for (int index = 0; index < THREAD_COUNT; index++)
+        CHECK(pthread_join(threads[index], NULL) == 0);
+}
+
 static int execute_lock(const char *command, char **arguments, const loftlock_options *options, loftlock_lock **lock)
 {
     size_t count = 0;
@@ -111,6 +130,8 @@ static int execute_line(uint64_t *number)
         return wait_for_event((int)options.timeout_ms, number);
     } else if (strcmp(command, "chdir") == 0) {
         CHECK(chdir(arguments[0]) == 0);
+    } else if (strcmp(command, "threads") == 0) {
+        lock_in_threads(arguments[0]);
     } else if (strcmp(command, "exec") == 0) {
         CHECK(execlp("cat", "cat", NULL) == 0);
     } else if (strcmp(command, "open") == 0) {

@@ -87,8 +87,11 @@ func (c *Client) terminateAfterRead(err error) {
 // readBatch reads once and dispatches the complete frames.
 func (r *eventReader) readBatch() error {
 	socket := r.client.socket
-	if socket == nil {
-		length, err := r.client.connection.Read(r.buffer[r.bufferLength:])
+	if socket == nil { // This Read blocks, so PauseReading takes effect before the next one.
+		r.mutex.Lock()
+		free := r.buffer[r.bufferLength:]
+		r.mutex.Unlock()
+		length, err := r.client.connection.Read(free)
 		return cmp.Or(r.dispatchInput(length), err)
 	}
 	if err := socket.WaitUntilReadable(); err != nil {

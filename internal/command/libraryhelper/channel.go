@@ -3,8 +3,7 @@ package libraryhelper
 import (
 	"bufio"
 	"context"
-	"errors"
-	"io"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -29,9 +28,14 @@ type channel struct {
 	cancel                       context.CancelFunc
 }
 
-// blockingSocket is read without the runtime's poller, so that a request wakes the thread that executes it.
+// maxThreadedChannelCount bounds the threads that wait for requests. Each takes address space and counts against the job's limit of tasks.
+const maxThreadedChannelCount = 16
+
+// blockingSocket is read without the runtime's poller if it has a thread, so that a request wakes the thread that executes it.
 type blockingSocket struct {
 	descriptor int
+	// file owns descriptor, and uses the poller if that is nonblocking.
+	file *os.File
 	// shouldSpin makes the next Read poll first, and hasSpinTimedOut is the outcome.
 	shouldSpin, hasSpinTimedOut bool
 }
@@ -44,14 +48,7 @@ func (s *blockingSocket) Read(buffer []byte) (int, error) {
 			return length, nil
 		}
 	}
-	for {
-		switch length, err := unix.Read(s.descriptor, buffer); {
-		case length > 0:
-			return length, nil
-		case !errors.Is(err, unix.EINTR):
-			return 0, io.EOF
-		}
-	}
+	return s.file.Read(buffer)
 }
 
 // transferBytes does not block, so it bypasses the scheduler, whose monitor thread it would wake. It returns -1 after an error.
@@ -62,8 +59,9 @@ func (s *blockingSocket) transferBytes(trap uintptr, buffer []byte) int {
 	return int(length)
 }
 
-func newChannel(descriptor int) *channel {
-	socket := &blockingSocket{descriptor: descriptor}
+func newChannel(descriptor int, hasThread bool) *channel {
+	_ = unix.SetNonblock(descriptor, !hasThread) // It cannot fail for an open socket.
+	socket := &blockingSocket{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "channel")}
 	return &channel{socket: socket, input: bufio.NewReader(socket)}
 }
 

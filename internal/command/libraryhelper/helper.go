@@ -35,8 +35,7 @@ type Options struct {
 
 // Run serves the host until that closes its client or exits, or until the locks are lost.
 func Run(options Options) error {
-	// A scheduler signals all processes of a job, and the host may need its locks to save its work.
-	signal.Ignore(unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGABRT, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)
+	ignoreJobSignals()
 	principal.Set(options.HostPID, options.HostProcName)
 	host, err := openHostLink(options.HostPID)
 	if err != nil {
@@ -71,6 +70,16 @@ func Run(options Options) error {
 	return nil
 }
 
+// ignoreJobSignals is needed because a scheduler signals all processes of a job, and the host may need its locks to save its work.
+func ignoreJobSignals() {
+	signal.Ignore(unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGABRT, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)
+	// The runtime discards the other real-time signals, but leaves glibc's SIGRTMIN to the C library, even after signal.Ignore.
+	const firstRealTimeSignal, ignoreHandler, signalSetBytes = 34, 1, 8
+	action := [5]uintptr{ignoreHandler} // struct sigaction
+	//nolint:gosec // The kernel only reads action.
+	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, firstRealTimeSignal, uintptr(unsafe.Pointer(&action)), 0, signalSetBytes, 0, 0)
+}
+
 func mapLeaseDeadline() (*atomic.Int64, error) {
 	defer func() { _ = unix.Close(leaseDescriptor) }()
 	memory, err := unix.Mmap(leaseDescriptor, 0, int(unsafe.Sizeof(atomic.Int64{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
@@ -98,7 +107,7 @@ func openSession(host *hostLink, socketPath string) (*loftlock.Client, error) {
 func reportRenewals(client *session.Client, host *hostLink) {
 	for client.Err() == nil {
 		_, changed := client.Lease()
-		host.sendMessage(message{messageType: controlRenewed})
+		go host.sendMessage(message{messageType: controlRenewed}) // Blocking events can fill the socket of a stopped host.
 		select {
 		case <-host.alive:
 		case <-time.After(hostTimeout):

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
@@ -56,7 +54,7 @@ func (s *server) handleMessage(received attachedMessage) {
 	defer s.mutex.Unlock()
 	switch {
 	case received.messageType == controlChannel && received.descriptor >= 0:
-		s.channels[received.value] = newChannel(received.descriptor)
+		s.channels[received.value] = newChannel(received.descriptor, len(s.channels) < maxThreadedChannelCount)
 		go s.serveChannel(received.value, s.channels[received.value])
 	case received.messageType == controlCancel && s.channels[received.value] != nil:
 		s.channels[received.value].cancelRequest(received.number)
@@ -81,7 +79,7 @@ func (s *server) serveChannel(number uint32, c *channel) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.channels, number)
-	_ = unix.Close(c.socket.descriptor) // Nothing is left to write.
+	_ = c.socket.file.Close() // Nothing is left to write.
 }
 
 // executeRequest also returns the lock concerned, or nil.
