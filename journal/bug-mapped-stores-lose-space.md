@@ -16,8 +16,11 @@
 **Fix.** That file has the directory and the owner of the mapped one, so that the same quotas should apply; none was tested. A writeback that lacks space shrinks it and tries again. It ends with the
 write lock, which the last `close` or `munmap` of a writable handle releases, and passes to the mount's successor.
 
-**Cost.** One `fallocate` for each fault on a hole of a file that is open read-write, and two `statx` for its writeback. The reserve takes at most half of the free space.
+**Cost.** One `fallocate` for each fault on a hole of a file that is open read-write, and two `statx` for its writeback. One file's reserve takes at most half of the free space.
 
-**What remains.** Another writer can take the space between its release and the write. NFS has no unnamed files, and before Linux 6.6 the mount cannot tell a fault from a `read`.
+**Two regressions**, which a model-made review of the fix found. Loads through read-only mappings of eight files took all free space; such a file now gets at most 1/64 of it. And a file's own reserve
+failed its `write` or `fallocate`; a call that lacks space now shrinks each reserve of the mount to its file's remaining holes.
+
+**What remains.** Loads from holes through writable mappings keep their reserve until the last `close`, and can fail another file's write. Another writer can take the space between its release and the write. NFS has no unnamed files, and before Linux 6.6 the mount cannot tell a fault from a `read`.
 
 **Tests.** `TestMappingOnFullSource/space_of_stores_is_reserved` and `TestHandoverKeepsSpaceOfStores`. The three tests of a failed writeback now make their holes directly in the source.

@@ -352,8 +352,14 @@ func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 		if err := fs.clearSetIDBits(in.Caller, opened.node); err != nil {
 			return err
 		}
-		return fs.removals.allocateSpace(func() error {
-			return unix.Fallocate(opened.descriptor, in.Mode, int64(in.Offset), int64(in.Length))
+		var filled byteRange
+		if in.Mode&unix.FALLOC_FL_PUNCH_HOLE == 0 {
+			filled = byteRange{int64(in.Offset), int64(in.Offset + in.Length)}
+		}
+		return fs.pages.allocateWithReserve(opened.node, filled, func() error {
+			return fs.removals.allocateSpace(func() error {
+				return unix.Fallocate(opened.descriptor, in.Mode, int64(in.Offset), int64(in.Length))
+			})
 		})
 	}))
 }

@@ -58,7 +58,7 @@ func newFixtureOnFileSystem(t *testing.T, fileSystemType, options string) (f *fi
 func TestMappingOnFullSource(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"load_of_large_hole", "access_without_allocation", "store_to_full_source", "source_fills_after_store",
-		"space_of_stores_is_reserved"} {
+		"space_of_stores_is_reserved", "read_only_loads_leave_space", "write_uses_reserve", "fallocate_uses_reserve"} {
 		t.Run(name, func(t *testing.T) {
 			f, logPath := newFixtureOnFileSystem(t, "tmpfs", "size=2m")
 			f.runMappedIOCheck(name)

@@ -125,6 +125,9 @@ func (t *removalTracker) allocateSpace(allocate func() error) error {
 		if !isOutOfSpace(err) || fs.source.isNFS {
 			return err
 		}
+		if fs.pages.trimReserves() {
+			continue
+		}
 		if !t.mayWaitForSpace(start) || sleepContext(fs.lifetime, max(minRemovalCheckInterval, time.Since(start)/4)) != nil || fs.client.Suspended() {
 			return err
 		}

@@ -11,6 +11,9 @@ import (
 // the fault would let a load fill a sparse file and change its time. So the mount allocates as much in a file without a name,
 // and frees that for the writeback. NFS has no such files, and its own mappings reserve nothing either.
 
+// freeBytesPerReadOnlyByte limits the reserve for read-only mappings, whose pages only mprotect or another mapping can dirty.
+const freeBytesPerReadOnlyByte = 64
+
 // spaceReserve is the space for the holes of one file that the kernel has as pages.
 type spaceReserve struct {
 	// mutex guards the fields below, and is held during a writeback.
@@ -100,6 +103,48 @@ func (c *pageCache) writeWithReserve(target *node, length int, write func() erro
 	}
 	if errors.Join(statErr, readStat(target.descriptor, "", &after)) == nil && after.Blocks > before.Blocks {
 		reserve.shrink(int64(after.Blocks-before.Blocks)*sectorBytes - (previousBytes - reserve.sizeBytes))
+	}
+	return err
+}
+
+// trimReserve shrinks the reserve of target to the file's holes outside filled, and returns the freed bytes.
+func (c *pageCache) trimReserve(target *node, filled byteRange) (freedBytes int64) {
+	reserve := c.getReserve(target)
+	if reserve == nil {
+		return 0
+	}
+	reserve.mutex.Lock()
+	defer reserve.mutex.Unlock()
+	var stat unix.Statx_t
+	if reserve.sizeBytes == 0 || readStat(target.descriptor, "", &stat) != nil {
+		return 0
+	}
+	size := int64(stat.Size)
+	holeBytes := size - max(int64(stat.Blocks)*sectorBytes, min(filled.end, size)-filled.start)
+	neededBytes := (max(holeBytes, 0) + pageBytes - 1) / pageBytes * pageBytes
+	freedBytes = max(reserve.sizeBytes-neededBytes, 0)
+	reserve.shrink(freedBytes)
+	return freedBytes
+}
+
+// trimReserves frees the space of holes that writes have filled or truncations have removed, and reports whether there was any.
+func (c *pageCache) trimReserves() (hasFreedSpace bool) {
+	for key := range c.reserves.Range {
+		target, _ := key.(*node)
+		if c.fs.nodes.referenceWithDescriptor(target, 0) == nil {
+			hasFreedSpace = c.trimReserve(target, byteRange{}) > 0 || hasFreedSpace
+			c.fs.nodes.dropReference(target)
+		}
+	}
+	return hasFreedSpace
+}
+
+// allocateWithReserve runs allocate, which fills the holes of target in filled, and gives it their reserved space.
+func (c *pageCache) allocateWithReserve(target *node, filled byteRange, allocate func() error) error {
+	freedBytes := c.trimReserve(target, filled)
+	err := allocate()
+	if err != nil && freedBytes > 0 {
+		c.reserveSpace(target, freedBytes)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -105,9 +106,13 @@ func (c *pageCache) checkSpaceForStores(from caller, opened *handle, pages []byt
 		return nil
 	}
 	freeBytes, holeBytes := int64(usage.Bavail)*usage.Frsize, target.cache.holeBytes.Add(addedBytes)
-	switch read := (byteRange{offset, offset + int64(len(pages))}); {
-	case holeBytes <= freeBytes && c.reserveSpace(target, addedBytes) || opened.accessMode != unix.O_RDWR ||
-		!inspectFaultingProcess(func() bool { return c.mayStore(from, target, read) }, true):
+	read := byteRange{offset, offset + int64(len(pages))}
+	isWritable := sync.OnceValue(func() bool {
+		return opened.accessMode == unix.O_RDWR && inspectFaultingProcess(func() bool { return c.mayStore(from, target, read) }, true)
+	})
+	isReservable := holeBytes <= freeBytes/freeBytesPerReadOnlyByte || holeBytes <= freeBytes && isWritable()
+	switch {
+	case isReservable && c.reserveSpace(target, addedBytes) || !isWritable():
 		return nil
 	case holeBytes > addedBytes && !isRepeated:
 		// The revocation allocates the pages that have had a store, and drops those that have only been read.

@@ -481,6 +481,35 @@ def check_space_of_stores_is_reserved() -> None:
     expect_equal("the free bytes", get_free_bytes(), free_bytes - size)
 
 
+def check_read_only_loads_leave_space() -> None:
+    free_bytes = get_free_bytes()
+    with mmap.mmap(create_file(free_bytes // 2), 0, prot=mmap.PROT_READ) as pages:
+        expect_equal("the number of zeros", pages[:].count(0), len(pages))
+        if get_free_bytes() < free_bytes * 0.95:
+            sys.exit(f"loads have left {get_free_bytes()} of {free_bytes} free bytes")
+
+
+def fill_loaded_holes(uses_fallocate: bool) -> None:
+    size = get_free_bytes() // PAGE_BYTES * 3 // 4 * PAGE_BYTES
+    descriptor = create_file(size)
+    with mmap.mmap(descriptor, 0) as pages:
+        # The reserve for these pages and the whole file do not fit together.
+        expect_equal("the number of zeros", pages[: size // 2].count(0), size // 2)
+        if uses_fallocate:
+            os.posix_fallocate(descriptor, 0, size)
+        for offset in reversed(range(0, size, PAGE_BYTES)):
+            os.pwrite(descriptor, b"x" * PAGE_BYTES, offset)
+    expect_equal("the written bytes", source_path.read_bytes().count(b"x"), size)
+
+
+def check_write_uses_reserve() -> None:
+    fill_loaded_holes(uses_fallocate=False)
+
+
+def check_fallocate_uses_reserve() -> None:
+    fill_loaded_holes(uses_fallocate=True)
+
+
 def check_source_fills_after_store() -> None:
     """The source has space for only the first of two dirty pages, which become holes without the mount."""
     descriptor = create_file(0)
