@@ -46,6 +46,8 @@ type LockEntry struct {
 	AgeSeconds int64  `json:"age_seconds"`
 	// WasReplayed is true if an earlier daemon granted the lock. AgeSeconds then counts from the restart, and is a lower bound.
 	WasReplayed bool `json:"replayed,omitempty"`
+	// WasConverted is true if a conversion has changed Sequence. Only the connected node's own locks have it.
+	WasConverted bool `json:"converted,omitempty"`
 	// Range is nil unless the entry is a range lock.
 	Range *EntryRange `json:"range,omitempty"`
 	// User is a name, or else a number. A caller that is no operator gets User and Labels only for its own user's locks.

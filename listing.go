@@ -163,6 +163,7 @@ func convertLockEntry(entry wire.LockEntry) LockEntry {
 	converted := LockEntry{
 		Node: entry.Node, Host: entry.Host, PID: entry.PID, Command: entry.Command, User: entry.User, Labels: entry.Labels,
 		Mode: decodeMode(entry.Mode), Sequence: entry.Sequence, Ticket: entry.Ticket, AgeSeconds: entry.AgeSeconds, WasReplayed: entry.WasReplayed,
+		WasConverted: entry.WasConverted,
 	}
 	if bytes := entry.Range; bytes != nil {
 		converted.Range = &EntryRange{Start: bytes.Start, Last: bytes.Last, Owner: bytes.Owner}
