@@ -17,6 +17,18 @@ A starting daemon does the same for the exited clients in its registry, and fail
 
 The value is a hash of the supervisor's PID namespace, PID and start time. The daemon computes it, so a client cannot direct the kill at another's processes.
 
+**What a model-made review of the fix found.**
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| Two nested runs are killed, and the outer lock ends during a write | The inner mark replaces the outer one | The daemon reads the mark of each supervisor's parent, and so knows the nesting | `TestKilledRunKeepsLocksUntilItsWriterHasExited/BothRuns` |
+| `run` never ends a job with a PID namespace | The exit of the namespace's first process waits for a stopped parent to reap another | A process in that kernel function counts as unable to write | `TestRunKillsCommandWithPIDNamespace` |
+| A job is killed during a restart, and the node's other jobs lose their locks | The daemon waits for an exit, whose `close` waits for the mount, which waits for the daemon | Before the end of the replay, a process that waits for FUSE in its exit counts as exited | `TestRunKilledDuringDaemonRestartKeepsOtherLocks` |
+
+The last two need `/proc/PID/wchan`. In the last, such a process may not have flushed its later descriptors yet. Having the mount answer that `close` at once was rejected: another node could then find the lock
+of an exited process. The cycle remains if the exiting process has a connection to the daemon, or a process of `run` that has one waits for it. The same rule in the eviction
+was tried: the connection stays open, so the node still requests its fence.
+
 **Not covered.** The time for which the daemon is down or stalled; a kill during the replay that leaves no process with the connection; a `run` in another PID namespace while no daemon runs;
 a descendant that changes the limit. Under `lease` fencing nothing can cover the first, apart from a PID namespace.
 

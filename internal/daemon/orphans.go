@@ -29,6 +29,8 @@ type supervisorWatch struct {
 	mustKill bool
 	// hasEnded says that no descendant is left.
 	hasEnded bool
+	// mark replaces outerMark, which is that of an enclosing `run`, in the supervisor's descendants. Both are zero until they are read.
+	mark, outerMark processtree.Mark
 }
 
 // watchSupervisor follows the registration of c.
@@ -41,14 +43,20 @@ func (c *client) watchSupervisor() {
 	watch := &supervisorWatch{cancel: cancel}
 	c.supervisorWatch = watch
 	d.goroutines.Go(func() {
-		marks := []processtree.Mark{processtree.ComputeMark(int(process.PID), process.StartTicks)}
+		mark := processtree.ComputeMark(int(process.PID), process.StartTicks)
+		outerMark := processtree.ReadMark(registry.GetParentPID(int(process.PID)))
+		d.post(func() { watch.mark, watch.outerMark = mark, outerMark })
 		for isRunning := true; isRunning; {
 			isRunning = sleepUnlessDone(ctx, supervisorPollInterval) && process.IsRunning()
 		}
-		isNeeded := false
+		var marks []processtree.Mark
 		// If this fails, the next daemon finds the supervisor in the registry.
-		_ = d.runInline(func() { isNeeded = watch.mustKill || ctx.Err() == nil })
-		for attempt := 0; isNeeded; attempt++ {
+		_ = d.runInline(func() {
+			if watch.mustKill || ctx.Err() == nil {
+				marks = d.listNestedMarks(mark)
+			}
+		})
+		for attempt := 0; len(marks) > 0; attempt++ {
 			err := d.killMarkedProcesses(marks, process, func() []registry.Session { return d.listOtherSessions(nil) })
 			if err == nil {
 				break
@@ -66,6 +74,19 @@ func (c *client) watchSupervisor() {
 			}
 		})
 	})
+}
+
+// listNestedMarks returns mark and those of the runs within its run.
+func (d *Daemon) listNestedMarks(mark processtree.Mark) []processtree.Mark {
+	marks := []processtree.Mark{mark}
+	for index := 0; index < len(marks); index++ { //nolint:intrange // The loop appends to marks.
+		for c := range d.clients {
+			if watch := c.supervisorWatch; watch != nil && watch.outerMark == marks[index] && !slices.Contains(marks, watch.mark) {
+				marks = append(marks, watch.mark)
+			}
+		}
+	}
+	return marks
 }
 
 func sleepUnlessDone(ctx context.Context, duration time.Duration) (hasSlept bool) {
@@ -112,7 +133,8 @@ func (d *Daemon) killMarkedProcesses(marks []processtree.Mark, supervisor regist
 		isProtected[int(supervisor.PID)] = true
 	}
 	victims := registry.NewProcessSet(isProtected)
-	victims.WaitTimeout = d.config.FailureTimeout
+	// Without a supervisor, the replay has not ended, and so the mounts cannot answer a close.
+	victims.WaitTimeout, victims.SkipsFUSECloses = d.config.FailureTimeout, supervisor.PID == 0
 	var pids []int
 	var err error
 	isComplete := procfs.VisitProcesses(func(pid int) {

@@ -18,6 +18,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
 )
 
 // restartOptions leave a daemon more than tryTimeout to start again.
@@ -181,6 +182,31 @@ func TestMountKilledDuringDaemonRestart(t *testing.T) {
 				t.Error("the lock of a running holder was released without a fence")
 			}
 		})
+	}
+}
+
+func TestRunKilledDuringDaemonRestartKeepsOtherLocks(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, restartOptions)
+	other, killed := f.startJob(3, "--exact", "other", "--"), f.startJob(3, "--exact", "killed", "--")
+	const holderLine = `python3 -c 'import fcntl, os, time; os.closerange(3, 1024)
+fcntl.lockf(os.open("lock", os.O_CREAT | os.O_RDWR), fcntl.LOCK_EX)
+os.mkdir("locked"); time.sleep(1000)' & until [ -d locked ]; do sleep 0.01; done`
+	other.runLine("true")
+	killed.runLine(holderLine)
+	watchdogPID := procfs.ReadChildren(killed.pid)[0]
+	runPIDs := []int{killed.pid, watchdogPID, procfs.ReadChildren(watchdogPID)[0]}
+	f.check(f.cluster.KillNode(3))
+	for _, pid := range runPIDs {
+		process, _ := registry.IdentifyProcess(int32(pid))
+		f.check(syscall.Kill(pid, syscall.SIGKILL))
+		clustertest.WaitUntil(t, "a process of run has exited", func() bool { return !process.IsRunning() })
+	}
+	// The holder's exit waits for the mount's unlock, and that waits for the next daemon.
+	f.check(f.cluster.StartNode(3))
+	f.startJob(1, "--exact", "killed", "--").runLine("true")
+	if other.runLine("true"); f.isLastNodeFenced() {
+		t.Error("node 3 was fenced")
 	}
 }
 

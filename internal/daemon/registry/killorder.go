@@ -52,7 +52,7 @@ func (s *ProcessSet) killInOrder(ctx context.Context, otherSessions []Session, k
 	maps.Copy(isHolder, findAncestors(slices.DeleteFunc(slices.Clone(s.pids), func(pid int) bool { return !isHolder[pid] || !isParent[pid] })))
 	isAboveKeeper := findAncestors(keepers)
 	for remaining := slices.Clone(s.pids); len(remaining) > 0; {
-		active := slices.DeleteFunc(slices.Clone(remaining), func(pid int) bool { return isKilled[pid] && procfs.IsAwaitingTracer(pid) })
+		active := slices.DeleteFunc(slices.Clone(remaining), func(pid int) bool { return isKilled[pid] && procfs.IsAwaitingOtherProcess(pid) })
 		isAboveActive := findAncestors(active)
 		keepersMustWait := slices.ContainsFunc(active, func(pid int) bool { return !slices.Contains(keepers, pid) && !isAboveKeeper[pid] })
 		awaitedPID := 0

@@ -45,6 +45,8 @@ func hasOnlyZombieThreads(pid int) bool {
 type ProcessSet struct {
 	// WaitTimeout, unless it is zero, bounds each wait for the members to stop or exit. The scans of /proc do not count.
 	WaitTimeout time.Duration
+	// SkipsFUSECloses counts a member as exited once it waits only for a FUSE server, which may be waiting for the caller.
+	SkipsFUSECloses bool
 
 	isProtected map[int]bool
 	descriptors map[int]int
@@ -181,5 +183,5 @@ func (s *ProcessSet) waitForExit(ctx context.Context, pid int) error {
 func (s *ProcessSet) pollExit(pid int, timeout time.Duration) bool {
 	request := []unix.PollFd{{Fd: int32(s.descriptors[pid]), Events: unix.POLLIN}}
 	readyCount, _ := unix.Poll(request, int(timeout.Milliseconds())) // The caller repeats it.
-	return readyCount > 0 || hasOnlyZombieThreads(pid)
+	return readyCount > 0 || hasOnlyZombieThreads(pid) || s.SkipsFUSECloses && procfs.IsExitingInFUSE(pid)
 }

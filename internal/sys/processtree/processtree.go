@@ -227,7 +227,7 @@ func (t *Tree) KillAll(isEmpty func() bool) {
 // mayWrite is false for a hidden process, whose exit only its stopped parent could see.
 func (p process) mayWrite() bool {
 	stat, exists := readProcessStat(p.pid)
-	return exists && !stat.isHidden && stat.process == p && !procfs.IsAwaitingTracer(p.pid)
+	return exists && !stat.isHidden && stat.process == p && !procfs.IsAwaitingOtherProcess(p.pid)
 }
 
 // isFUSEServer ignores a descriptor of the device that process pid may only have inherited.

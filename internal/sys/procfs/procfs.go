@@ -6,8 +6,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 )
 
@@ -15,6 +15,7 @@ import (
 const (
 	stateField       = 0
 	parentField      = 1
+	flagsField       = 6
 	threadCountField = 17
 	startTimeField   = 19
 )
@@ -53,10 +54,46 @@ func ReadThreadStats(pid int) (stats []Stat) {
 	return stats
 }
 
-// IsAwaitingTracer holds for a killed process whose threads are zombies, or wait at their exit for a tracer, which may be its frozen parent.
-func IsAwaitingTracer(pid int) bool {
-	threads := ReadThreadStats(pid)
-	return len(threads) > 0 && !slices.ContainsFunc(threads, func(thread Stat) bool { return thread.State != 'Z' && thread.State != 't' })
+// IsAwaitingOtherProcess holds for a killed process whose exit only another process delays, which may be its frozen parent:
+// its tracer, or for the first process of a PID namespace, one that has to reap a process of that namespace.
+func IsAwaitingOtherProcess(pid int) bool {
+	return matchesAllThreads(pid, func(directory string, thread Stat) bool {
+		return thread.State == 't' || readWaitChannel(directory) == "zap_pid_ns_processes"
+	})
+}
+
+// IsExitingInFUSE holds for a process that has left all system calls, and waits for a FUSE server to close one of its files.
+func IsExitingInFUSE(pid int) bool {
+	return matchesAllThreads(pid, func(directory string, _ Stat) bool {
+		const exitingFlag = 0x4                        // PF_EXITING
+		content, _ := os.ReadFile(directory + "/stat") // It fails if the thread is gone.
+		fields := bytes.Fields(content[bytes.LastIndexByte(content, ')')+1:])
+		if len(fields) <= flagsField {
+			return false
+		}
+		flags, _ := strconv.ParseUint(string(fields[flagsField]), 10, 32) // The kernel has written it.
+		function := readWaitChannel(directory)
+		return flags&exitingFlag != 0 && (function == "request_wait_answer" || strings.Contains(function, "fuse_"))
+	})
+}
+
+// matchesAllThreads reports whether process pid exists, and each of its threads is a zombie or satisfies isMatch.
+func matchesAllThreads(pid int, isMatch func(directory string, thread Stat) bool) (exists bool) {
+	for _, directory := range listThreadDirectories(pid) {
+		if thread, err := readStatFile(directory + "/stat"); err == nil {
+			if exists = true; thread.State != 'Z' && !isMatch(directory, thread) {
+				return false
+			}
+		}
+	}
+	return exists
+}
+
+// readWaitChannel returns the kernel function in which the thread of directory sleeps, if the caller may know it.
+func readWaitChannel(directory string) string {
+	content, _ := os.ReadFile(directory + "/wchan")     // It fails if the thread is gone.
+	function, _, _ := strings.Cut(string(content), ".") // The compiler may have added a suffix.
+	return function
 }
 
 // StopThreads sends SIGSTOP to each thread of process pid. A signal for the process stops none while the thread that
