@@ -79,7 +79,7 @@ func (c *client) watchSupervisor() {
 // listNestedMarks returns mark and those of the runs within its run.
 func (d *Daemon) listNestedMarks(mark processtree.Mark) []processtree.Mark {
 	marks := []processtree.Mark{mark}
-	for index := 0; index < len(marks); index++ { //nolint:intrange // The loop appends to marks.
+	for index := 0; index < len(marks); index++ {
 		for c := range d.clients {
 			if watch := c.supervisorWatch; watch != nil && watch.outerMark == marks[index] && !slices.Contains(marks, watch.mark) {
 				marks = append(marks, watch.mark)
