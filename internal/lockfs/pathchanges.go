@@ -267,7 +267,7 @@ func (c *pathChange) checkMove(m move) error {
 			return err
 		}
 	}
-	return nil
+	return c.checkEnteredTrees(m, source)
 }
 
 // pathHolder is a holder of one or both names of a lockedPath.

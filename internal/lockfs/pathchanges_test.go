@@ -27,7 +27,7 @@ func TestChangesUnderPathLocks(t *testing.T) {
 		"ArrivingFiles": testDirectoryBringsLockedFile, "CreatedFiles": testChangesOfCreatedFiles, "LaterFiles": testChangesAfterDirectoryRename,
 		"LargeSet": testDirectoryOfLargeSetIsRenamed, "TraversedLinks": testTraversedLinksStay,
 		"FinishedWriter": testChangesAfterWriterHasExited, "WaitingSet": testMemberOfWaitingSetIsRenamed,
-		"ManyReaders": testChangesBesideManyReaders,
+		"ManyReaders": testChangesBesideManyReaders, "EnteredTree": testLockedFileEntersLockedTree,
 	})
 	testCreatedFileIsRenamed(f) // It replaces a mount, which must outlast a subtest.
 }
@@ -194,6 +194,24 @@ func testMemberOfWaitingSetIsRenamed(f *fixture) {
 	waitForWaiter(writer)
 	shell.runLine("is_busy mv waiting/created waiting/stolen; status=$?; echo >" + nested + "/stop; [ $status = 0 ]")
 	f.check(f.waitForResult(nestedResult))
+}
+
+func testLockedFileEntersLockedTree(f *fixture) {
+	f.runScript(`cd "$1"; mkdir -p entered/exclusive/shot entered/shared entered/free entered/staging; cd entered; touch written read own sibling staging/frame`)
+	exclusive, shared := f.startJob(1, "--tree", "entered/exclusive"), f.startJob(1, "-s", "--tree", "entered/shared")
+	shell := f.startJob(3)
+	for _, job := range []*shellJob{
+		exclusive, shared, shell, f.startJob(2, "entered/written"), f.startJob(2, "-s", "entered/read"), f.startJob(2, "entered/staging/frame"),
+	} {
+		job.runLine(isBusy + "; cd entered")
+	}
+	for _, change := range []string{"written exclusive/shot", "read exclusive", "staging exclusive", "written shared", "staging shared"} {
+		shell.runLine("is_busy mv " + change)
+	}
+	exclusive.runLine("is_busy mv written exclusive")
+	exclusive.runLine("$L run own mv own exclusive/shot && $L run exclusive/shot/own mv exclusive/shot/own exclusive")
+	exclusive.runLine(`mkfifo start stop; { $L run sibling sh -c 'echo >start; cat stop' & }; cat start; mv sibling exclusive; status=$?; echo >stop; wait; [ $status = 0 ]`)
+	shell.runLine("mv read shared && mv written staging free")
 }
 
 // The readers exceed the size of a dump.
