@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -49,6 +51,14 @@ func checkReplay(ctx context.Context, settings *config.Config) error {
 	if err != nil || index < 0 || status.Nodes[index].Engine == nil {
 		return nil //nolint:nilerr // A daemon that hangs or has not joined must not prevent its restart.
 	}
+	keys, keyError := config.ReadKeyring(settings.KeyFile)
+	resolved, hostError := settings.ResolveHost(ctx)
+	if err := cmp.Or(keyError, hostError); err != nil {
+		return err
+	}
+	if err := checkAdmission(resolved, keys, status.Nodes, &status.Nodes[index]); err != nil {
+		return err
+	}
 	running, capBytes := &status.Nodes[index], int64(settings.MemoryCap)
 	hasLocks := running.Load.HeldLocks+running.Engine.PendingRequests > 0
 	isOtherDirectory := registryError == nil && snapshot.Incarnation != running.Incarnation || daemon.IsDataDirectoryUnused(settings.DataDirectory)
@@ -78,6 +88,31 @@ func checkReplay(ctx context.Context, settings *config.Config) error {
 	clusterBytes += growthBytes
 	self := view.Member{CapBytes: capBytes, Role: settings.Role, Rack: settings.Rack, Site: settings.Site}
 	return daemon.CheckLoweredCap(self, peers, workerCount, running.Engine.RequesterBytes, clusterBytes)
+}
+
+// checkAdmission returns an error if the members in nodes would not accept a daemon with settings and keys as the successor of running.
+func checkAdmission(settings *config.Config, keys config.Keyring, nodes []loftlock.NodeStatus, running *loftlock.NodeStatus) error {
+	if runningRole := cmp.Or(running.Role, loftlock.RoleServer); settings.Role.String() != runningRole {
+		return fmt.Errorf("role is %q, but the running daemon is a %s: drain the node before you change role", settings.Role, runningRole)
+	}
+	// A member with one key reports no ID. That key is the one with which the running daemon signs.
+	// If that daemon has one key too, daemon.CheckHost has verified that it is the first of keys.
+	runningKeyID, _, _ := strings.Cut(cmp.Or(running.KeyIDs, keys.ListIDs()[0]), ",")
+	for index := range nodes {
+		node := &nodes[index]
+		if node.Node == running.Node {
+			continue
+		}
+		if !strings.EqualFold(settings.Name, running.Name) && strings.EqualFold(settings.Name, node.Name) {
+			return fmt.Errorf("name is %q, which node %d has too, so a restart could lose this node's locks: choose another name", settings.Name, node.Node)
+		}
+		memberKeyIDs := cmp.Or(node.KeyIDs, runningKeyID)
+		if node.State != loftlock.NodeDead && keys.FormatIDs() != running.KeyIDs && !keys.CanConnect(strings.Split(memberKeyIDs, ",")) {
+			return fmt.Errorf("key_file has the key IDs %s, with which this node could not connect to node %d with %s: "+
+				"finish the previous round of the rotation there", strings.Join(keys.ListIDs(), ","), node.Node, memberKeyIDs)
+		}
+	}
+	return nil
 }
 
 // countConnectionGrowth returns the memory that running, and that all servers among nodes, would be charged for connections beyond their present buffers.

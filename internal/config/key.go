@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 )
 
@@ -46,17 +47,27 @@ func (r Keyring) ListOtherKeys() (keys [][]byte) {
 	return keys
 }
 
-// FormatIDs returns a public prefix of each key's ID, separated by commas. It is empty for a single key.
-func (r Keyring) FormatIDs() string {
+// ListIDs returns a public prefix of each key's ID.
+func (r Keyring) ListIDs() (ids []string) {
 	const prefixLength = 8
-	if len(r) == 1 {
-		return ""
-	}
-	var ids []string
 	for _, key := range r {
 		ids = append(ids, key.GetClusterID()[:prefixLength])
 	}
-	return strings.Join(ids, ",")
+	return ids
+}
+
+// FormatIDs returns the result of ListIDs, separated by commas. It is empty for a single key.
+func (r Keyring) FormatIDs() string {
+	if len(r) == 1 {
+		return ""
+	}
+	return strings.Join(r.ListIDs(), ",")
+}
+
+// CanConnect reports whether this node and a peer whose ListIDs returns peerIDs accept each other's first key.
+func (r Keyring) CanConnect(peerIDs []string) bool {
+	ids := r.ListIDs()
+	return slices.Contains(peerIDs, ids[0]) && slices.Contains(ids, peerIDs[0])
 }
 
 // Write stores the keys in a new file that only its owner can read.
