@@ -21,6 +21,9 @@ import (
 const (
 	// Automatic is the value of node and of address with which a worker finds its own.
 	Automatic = "auto"
+	// AddressFileSuffix follows the socket's path in the name of the file with the automatic address of a member.
+	// Its successor must advertise the same host, whichever seeds' names resolve.
+	AddressFileSuffix = ".address"
 	// routeTimeout bounds the look-up of the seeds' host names.
 	routeTimeout = 10 * time.Second
 	// unreadMachineID stands for the machine ID in the checks that precede ResolveHost.
@@ -86,8 +89,10 @@ func (c *Config) ResolveHost(ctx context.Context) (*Config, error) {
 	host, port, _ := net.SplitHostPort(c.GetListenAddress()) // Normalize has checked it.
 	var err error
 	if ip := net.ParseIP(host); ip == nil || ip.IsUnspecified() {
-		if host, err = c.findSourceHost(ctx); err != nil {
-			return nil, err
+		if host = c.readPreviousHost(); host == "" {
+			if host, err = c.findSourceHost(ctx); err != nil {
+				return nil, err
+			}
 		}
 	}
 	portNumber, err := net.LookupPort("tcp", port)
@@ -95,6 +100,20 @@ func (c *Config) ResolveHost(ctx context.Context) (*Config, error) {
 		resolved.Name, err = os.Hostname()
 	}
 	return &resolved, cmp.Or(err, resolved.normalizeName())
+}
+
+// readPreviousHost returns the IP address in the file with AddressFileSuffix if this machine still has it, or "".
+func (c *Config) readPreviousHost() string {
+	content, _, _ := readSmallFile(c.Socket.Path + AddressFileSuffix) // A missing file has no address.
+	host, _, _ := net.SplitHostPort(string(content))
+	ipText, _, _ := strings.Cut(host, "%")
+	addresses, _ := net.InterfaceAddrs() // After a failure, the routes decide.
+	for _, address := range addresses {
+		if network, isIP := address.(*net.IPNet); isIP && network.IP.Equal(net.ParseIP(ipText)) {
+			return host
+		}
+	}
+	return ""
 }
 
 // findSourceHost returns the local IP address of the route to the first seed whose name resolves. It sends no packet.

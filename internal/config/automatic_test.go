@@ -60,3 +60,15 @@ func TestAutomaticValuesAreChecked(t *testing.T) {
 		}
 	}
 }
+
+func TestPreviousAddressIsUsedOnlyIfTheMachineHasIt(t *testing.T) {
+	settings := Config{Socket: Socket{Path: filepath.Join(t.TempDir(), "socket")}}
+	for content, expected := range map[string]string{"127.0.0.1:7420": "127.0.0.1", "224.0.0.1:7420": "", "damaged": ""} {
+		if err := os.WriteFile(settings.Socket.Path+AddressFileSuffix, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if actual := settings.readPreviousHost(); actual != expected {
+			t.Errorf("the host of %q is %q, expected %q", content, actual, expected)
+		}
+	}
+}

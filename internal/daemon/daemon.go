@@ -137,6 +137,7 @@ type loopState struct {
 	rings       ringTable
 	waitTimes   waitTimes
 	longWaits   longWaitReport
+	addressFile publicFile
 
 	eventLog        eventLog
 	statusCollector statusCollector
@@ -229,6 +230,7 @@ func (d *Daemon) openResources() (err error) {
 		return err
 	}
 	d.addCleanup(func() { d.logCloseError(directoryLock.Close()) })
+	d.addCleanup(d.removeAutomaticAddress)
 	if err := store.DetectRename(d.config.DataDirectory); err != nil {
 		return err
 	}

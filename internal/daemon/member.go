@@ -219,6 +219,7 @@ func (d *Daemon) applyLease(deadline time.Duration) {
 func (d *Daemon) startServing() {
 	if !d.isReady && d.fencing.mayServeClients() {
 		d.isReady = true
+		d.recordAutomaticAddress()
 		d.logger.Info("ready", "epoch", d.view.Epoch, "member_count", len(d.view.Members))
 		if !d.replay.isActive() {
 			close(d.ready)
