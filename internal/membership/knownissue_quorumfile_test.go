@@ -118,7 +118,6 @@ func (s *simulator) formatStatuses(host *simHost) string {
 
 func TestStatusNamesQuorumFileErrorOfOneVoter(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "no status has the error")
 	runSeeds(t, simOptions{nodeCount: 3, voterCount: 3, hasQuorumFile: true, allowsSuccession: true}, func(s *simulator) {
 		s.failQuorumAccesses(true, 1)
 		s.restartWithClients(s.hosts[0])

@@ -28,7 +28,7 @@ const RecoveryHint = "; only if the voters' state is lost for good, see `loftloc
 type Status struct {
 	wire.ClusterStatus
 	// IsVoter and WaitReason describe the local node. WaitReason says why it
-	// has not joined or has no coordinator, and is otherwise empty.
+	// has not joined, has no coordinator or cannot store a vote, and is otherwise empty.
 	IsVoter    bool   `json:"is_voter"`
 	WaitReason string `json:"wait_reason,omitempty"`
 }
@@ -72,8 +72,8 @@ func (m *Machine) DescribeLocalNode(status *Status) {
 	if m.clusterMismatch != "" && !m.member.hasCoordinator() {
 		status.WaitReason = m.clusterMismatch + "; " + status.WaitReason
 	}
-	if err := m.getDiskFault(); err != nil && status.WaitReason != "" && !strings.Contains(status.WaitReason, err.Error()) {
-		status.WaitReason += fmt.Sprintf("; this node's disk fails: %v", err)
+	if err := m.getDiskFault(); err != nil && !strings.Contains(status.WaitReason, err.Error()) {
+		status.WaitReason = strings.TrimPrefix(fmt.Sprintf("%s; this node's disk fails: %v", status.WaitReason, err), "; ")
 	}
 }
 
