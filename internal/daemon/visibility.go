@@ -67,7 +67,8 @@ func (l *lister) restrictFilter(call adminCall, filter *wire.LockFilter) bool {
 
 // IsVisible implements requester.LockCollector.
 func (s *lockScan) IsVisible(session engine.SessionID) bool {
-	return s.filter.ViewerID == nil || s.daemon.sessions[session].userID == *s.filter.ViewerID
+	viewerID, c := s.filter.ViewerID, s.daemon.sessions[session]
+	return viewerID == nil || c.userID == *viewerID || c.displayUserID == *viewerID // They differ for a process on another user's mount.
 }
 
 // checkConcealment returns an error if the caller would take a concealed name of listing, which may be nil, for a path.

@@ -87,3 +87,18 @@ func TestNameQuotaCountsDifferentDirectories(t *testing.T) {
 		t.Error("expected a refusal only for user 1, and only within the interval")
 	}
 }
+
+func TestUserListsItsLocksOnAMountOfRoot(t *testing.T) {
+	node := startDaemons(t, createConfigs(t, 1))[0]
+	connectAsUser(t, node, 0).acquireLock("own")
+	checkError(t, node.runInline(func() {
+		for client := range node.clients {
+			client.displayUserID = 1001
+		}
+	}))
+	for userID, expected := range map[uint32]string{1001: "[own 0 []]", 1002: "[0 []]"} {
+		if actual := fmt.Sprint(connectAsUser(t, node, userID).listNames(wire.LockFilter{})); actual != expected {
+			t.Errorf("user %d lists %s, expected %s", userID, actual, expected)
+		}
+	}
+}
