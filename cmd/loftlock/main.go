@@ -38,6 +38,7 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())
 	}
+	makeIntegerFlagsDecimal(root)
 	return root
 }
 
