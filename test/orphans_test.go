@@ -104,6 +104,18 @@ subprocess.run(["sh", "-c", "echo $$ >pid; exec dd if=pid of=disk/frame conv=fsy
 	}
 }
 
+func TestLockOfKilledRunIsListedWithItsRemainingProcess(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 1})
+	target, directory := newResource("/frame"), t.TempDir()
+	disk := faultydisk.Mount(t, directory+"/disk")
+	defer disk.InjectFault(faultydisk.Fault{SyncDelay: time.Hour, IsUninterruptible: true})()
+	c.startScript(1, `cd "$0" && exec "$LOFTLOCK" run --exact /frame sh -c 'echo $$ >pid; exec dd if=pid of=disk/frame conv=fsync'`, directory)
+	writerPID := c.waitForPID(directory + "/pid")
+	c.waitUntil("the writer waits for the disk", func() bool { return disk.CountDelayedSyncs() > 0 })
+	c.require(syscall.Kill(int(c.getLocks(1, target).Granted[0].PID), syscall.SIGKILL))
+	c.waitUntil("the lock has the writer's PID", func() bool { return int(c.getLocks(1, target).Granted[0].PID) == writerPID })
+}
+
 func TestRunKillsCommandWithPIDNamespace(t *testing.T) {
 	if err := exec.Command("unshare", "--user", "--pid", "--fork", "true").Run(); err != nil {
 		t.Skip("no user namespaces:", err)

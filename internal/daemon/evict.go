@@ -167,7 +167,8 @@ func (d *Daemon) findEvictionTarget(request remoteEviction) (target evictionTarg
 		}
 	}
 	for c := range d.clients {
-		if c.getDisplayPID() == request.PID && c.hasSession && c.hasLockState() {
+		isSurvivor := c.supervisorWatch != nil && c.supervisorWatch.survivorPID == request.PID
+		if (c.getDisplayPID() == request.PID || isSurvivor) && c.hasSession && c.hasLockState() {
 			target.clients = append(target.clients, c)
 		}
 	}

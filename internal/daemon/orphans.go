@@ -31,6 +31,8 @@ type supervisorWatch struct {
 	hasEnded bool
 	// mark replaces outerMark, which is that of an enclosing `run`, in the supervisor's descendants. Both are zero until they are read.
 	mark, outerMark processtree.Mark
+	// survivorPID, unless it is zero, is the descendant that listings name instead of the exited supervisor.
+	survivorPID int32
 }
 
 // watchSupervisor follows the registration of c.
@@ -56,6 +58,11 @@ func (c *client) watchSupervisor() {
 				marks = d.listNestedMarks(mark)
 			}
 		})
+		if len(marks) > 0 {
+			killContext, endKill := context.WithCancel(d.ctx)
+			defer endKill()
+			d.goroutines.Go(func() { c.trackSurvivor(killContext, process, marks) })
+		}
 		for attempt := 0; len(marks) > 0; attempt++ {
 			err := d.killMarkedProcesses(marks, process, func() []registry.Session { return d.listOtherSessions(nil) })
 			if err == nil {
@@ -74,6 +81,39 @@ func (c *client) watchSupervisor() {
 			}
 		})
 	})
+}
+
+// trackSurvivor keeps the PID in the listings of c that of a running process with one of marks, until ctx ends.
+func (c *client) trackSurvivor(ctx context.Context, listed registry.Process, marks []processtree.Mark) {
+	for d := c.daemon; sleepUnlessDone(ctx, supervisorPollInterval); {
+		if listed.IsRunning() {
+			continue
+		}
+		if survivor, isFound := findMarkedLeaf(marks); isFound {
+			listed = survivor
+			d.post(func() {
+				if c.hasSession && d.sessions[c.session] == c {
+					c.supervisorWatch.survivorPID = survivor.PID
+					d.engine.SetSessionPID(c.session, survivor.PID)
+				}
+			})
+		}
+	}
+}
+
+// findMarkedLeaf returns a running process with one of marks that is the parent of no other, since parents are killed last.
+func findMarkedLeaf(marks []processtree.Mark) (leaf registry.Process, isFound bool) {
+	var processes []registry.Process
+	isParent := map[int]bool{}
+	procfs.VisitProcesses(func(pid int) {
+		if stat, err := procfs.ReadStat(pid); err == nil && !stat.HasExited() && slices.Contains(marks, processtree.ReadMark(pid)) {
+			processes, isParent[stat.ParentPID] = append(processes, registry.Process{PID: int32(pid), StartTicks: stat.StartTicks}), true
+		}
+	})
+	if index := slices.IndexFunc(processes, func(process registry.Process) bool { return !isParent[int(process.PID)] }); index >= 0 {
+		return processes[index], true
+	}
+	return leaf, false
 }
 
 // listNestedMarks returns mark and those of the runs within its run.
