@@ -127,6 +127,7 @@ func (l enforcedLookup) findName(state callState) fuse.Status {
 		return toStatus(err)
 	}
 	defer hold.Release()
+	l.call.restoreLastLookup(state.lastLookup)
 	status := l.lookUpInSource() // An enforced lock may have ended since the first.
 	if l.isMissing(status) && hold.IsWithinJob() {
 		return fuse.ENOENT

@@ -142,6 +142,13 @@ func (c *systemCall) recordLookup(result lookupResult) {
 	}
 }
 
+// restoreLastLookup precedes the second search of one request, which must again see the thread's previous lookup.
+func (c *systemCall) restoreLastLookup(previous lookupResult) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lookups[0] = previous
+}
+
 // findLookup returns what the thread was told about name. It has no result if the kernel used a cached entry.
 func (c *systemCall) findLookup(name entryName) (result lookupResult, isFound bool) {
 	c.mutex.Lock()
