@@ -3,7 +3,6 @@ package lockfs
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -221,22 +220,27 @@ func (l *changeLocks) tryLocks(targets []loftlock.Resource, mode loftlock.Mode) 
 const barrierTimeout = time.Second
 
 // passBarriers ends the proxies of finished writers, and the flocks of closed files, among the holders in dumps.
-// It reports whether there can have been any.
-func (l *changeLocks) passBarriers() (hasPassed bool) {
+// It skips the names in results, adds the others with their success, and reports whether there were any.
+func (l *changeLocks) passBarriers(results map[string]bool) (hasTried bool) {
 	ctx, cancel := context.WithTimeout(l.ctx, barrierTimeout)
 	defer cancel()
-	names := map[string]bool{}
+	var names []string
 	for target := range l.dumps {
-		if (strings.HasPrefix(target.Name, entryFamily) || strings.HasPrefix(target.Name, flockFamily)) && len(l.getHolders(target)) > 0 {
-			names[target.Name] = true
+		_, wasTried := results[target.Name]
+		if !wasTried && (strings.HasPrefix(target.Name, entryFamily) || strings.HasPrefix(target.Name, flockFamily)) && len(l.getHolders(target)) > 0 {
+			names, results[target.Name] = append(names, target.Name), false
 		}
 	}
-	for batch := range slices.Chunk(slices.Collect(maps.Keys(names)), maxPendingLockCount) {
+	for batch := range slices.Chunk(names, maxPendingLockCount) {
 		var passes sync.WaitGroup
-		for _, name := range batch {
-			passes.Go(func() { _ = l.fs.getNameBarrier(name).pass(ctx) }) // After a failure, the next attempt finds the same holder.
+		errs := make([]error, len(batch))
+		for index, name := range batch {
+			passes.Go(func() { errs[index] = l.fs.getNameBarrier(name).pass(ctx) })
 		}
 		passes.Wait()
+		for index, name := range batch {
+			results[name] = errs[index] == nil
+		}
 	}
 	return len(names) > 0
 }

@@ -30,6 +30,8 @@ type pathChange struct {
 	guarded *guardedChange
 	// processes caches the result of listProcesses.
 	processes []int32
+	// passedBarriers has the results of passBarriers.
+	passedBarriers map[string]bool
 
 	// The fields below belong to one attempt.
 	changeLocks
@@ -69,7 +71,7 @@ func (c *pathChange) run(moves []move, removed []*node, change func() error) (er
 	}
 	ctx, cancel := c.from.newContext(fs.lifetime, false)
 	defer cancel()
-	hasPassedBarriers := false
+	c.passedBarriers = map[string]bool{}
 	for startTime, delay := time.Now(), pathPollInterval; ; delay = min(2*delay, maxAttemptDelay) {
 		c.changeLocks, c.proxies, c.outdated, c.waitingRuns = newChangeLocks(ctx, fs), nil, nil, nil
 		err = c.checkChange(moves, removed)
@@ -78,8 +80,7 @@ func (c *pathChange) run(moves []move, removed []*node, change func() error) (er
 		}
 		if c.endAttempt(false); ctx.Err() != nil {
 			return context.Cause(ctx)
-		} else if errors.Is(err, unix.EBUSY) && !hasPassedBarriers && c.passBarriers() {
-			hasPassedBarriers = true
+		} else if errors.Is(err, unix.EBUSY) && c.passBarriers(c.passedBarriers) {
 			continue
 		} else if !errors.Is(err, unix.EBUSY) || !c.hasDoubt && (!errors.Is(err, errUncovered) || time.Since(startTime) > uncoveredTimeout) {
 			return err
@@ -276,35 +277,55 @@ type pathHolder struct {
 	// heldName is the name of LockEntry.
 	heldName string
 	hasPath  bool
+	// isWaiting is set if it waits for a later name. It may get that during the change, and still find the old state.
+	isWaiting bool
 }
 
-// listPathHolders returns the holders of locked, except those that wait for the entry or for file, which may be nil. They
-// resolve their paths again.
+func isWaitingHolder(holder pathHolder) bool { return holder.isWaiting }
+
+// listPathHolders returns the holders of locked, except those that wait for the entry or for file, which may be nil, until after
+// the change. They resolve their paths again.
 func (c *pathChange) listPathHolders(locked lockedPath, kind loftlock.Kind, file *node) (holders []pathHolder, err error) {
 	entry := c.getResource(locked.entryName, kind)
 	ofEntry, ofPath := c.getHolders(entry), c.getHolders(c.getResource(locked.pathName, kind))
 	for _, waiter := range c.dumps[entry].Waiting {
-		ofPath = removeMatchingHolder(ofPath, waiter)
+		previousCount := len(ofPath)
+		if ofPath = removeMatchingHolder(ofPath, waiter); len(ofPath) < previousCount && !c.isBlockedByCaller(entry, waiter) {
+			holders = append(holders, pathHolder{waiter, locked.pathName, true, true})
+		}
 	}
 	for _, holder := range ofEntry {
 		previousCount := len(ofPath)
 		ofPath = removeMatchingHolder(ofPath, holder)
-		holders = append(holders, pathHolder{holder, locked.entryName, len(ofPath) < previousCount})
+		holders = append(holders, pathHolder{holder, locked.entryName, len(ofPath) < previousCount, false})
 	}
 	for _, holder := range ofPath {
-		holders = append(holders, pathHolder{holder, locked.pathName, true})
+		holders = append(holders, pathHolder{holder, locked.pathName, true, false})
 	}
 	if len(holders) == 0 || file == nil {
 		return holders, nil
 	}
 	flock := c.getResource(formatFlockName(file.inode), kind)
-	err = c.lockOrList(flock)
+	if err = c.lockOrList(flock); len(c.dumps[flock].Waiting) > 0 {
+		c.attributeFlocks(file, c.dumps[flock].Granted)
+	}
 	for _, waiter := range c.dumps[flock].Waiting {
-		if index := slices.IndexFunc(holders, func(holder pathHolder) bool { return isSameRequest(holder.LockEntry, waiter) }); index >= 0 {
+		index := slices.IndexFunc(holders, func(holder pathHolder) bool { return !holder.isWaiting && isSameRequest(holder.LockEntry, waiter) })
+		if index >= 0 && c.isBlockedByCaller(flock, waiter) {
 			holders = slices.Delete(holders, index, index+1)
+		} else if index >= 0 {
+			holders[index].isWaiting = true
 		}
 	}
 	return holders, err
+}
+
+// isBlockedByCaller reports whether the caller's job keeps waiter from target. Until the barrier of target is passed, the job's
+// lock may be that of a closed file, or the proxy of a finished writer.
+func (c *pathChange) isBlockedByCaller(target loftlock.Resource, waiter loftlock.LockEntry) bool {
+	return c.passedBarriers[target.Name] && slices.ContainsFunc(c.getHolders(target), func(holder loftlock.LockEntry) bool {
+		return holder.Mode.ConflictsWith(waiter.Mode) && c.isOwn(holder)
+	})
 }
 
 func getLockEntries(holders []pathHolder) (entries []loftlock.LockEntry) {
@@ -345,6 +366,7 @@ func (c *pathChange) compareHolders(m move, kind loftlock.Kind, source, destinat
 	if c.hasConflict(getLockEntries(arriving), slices.Concat(getLockEntries(leaving), c.getHolders(fileNames...))) {
 		return unix.EBUSY
 	}
+	leaving, arriving = slices.DeleteFunc(leaving, isWaitingHolder), slices.DeleteFunc(arriving, isWaitingHolder) // They take the file's names.
 	// The search for hard links finds a holder only by its path.
 	var uncovered []pathHolder
 	if isLink || hasOtherLinks {

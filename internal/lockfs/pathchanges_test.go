@@ -28,6 +28,7 @@ func TestChangesUnderPathLocks(t *testing.T) {
 		"LargeSet": testDirectoryOfLargeSetIsRenamed, "TraversedLinks": testTraversedLinksStay,
 		"FinishedWriter": testChangesAfterWriterHasExited, "WaitingSet": testMemberOfWaitingSetIsRenamed,
 		"ManyReaders": testChangesBesideManyReaders, "EnteredTree": testLockedFileEntersLockedTree,
+		"WaitingDestination": testLockedFileArrivesAtPathOfWaiter,
 	})
 	testCreatedFileIsRenamed(f) // It replaces a mount, which must outlast a subtest.
 }
@@ -160,17 +161,41 @@ func testChangesAfterWriterHasExited(f *fixture) {
 	}
 }
 
+func (f *fixture) waitForFlockWaiter(job *shellJob) {
+	f.Helper()
+	client := clustertest.Dial(f, f.cluster, 3)
+	defer client.Close()
+	clustertest.WaitUntil(f, "the job waits for a flock name", func() bool {
+		listing, err := client.ListLocks(f.Context(), loftlock.LockFilter{WaitingOnly: true, Directories: []string{flockFamily}})
+		return err == nil && slices.ContainsFunc(listing.Locks, func(lock loftlock.ListedLock) bool {
+			return slices.Contains(listProcesses(uint32(lock.PID)), int32(job.pid))
+		})
+	})
+}
+
+// Another job's flock can end during the rename, and the waiter would then find the replaced file.
+func testLockedFileArrivesAtPathOfWaiter(f *fixture) {
+	f.runScript(`cd "$1"; mkdir awaited; cd awaited; touch saved unlocked`)
+	writer, other := f.startJob(1, "awaited/created"), f.startJob(2)
+	other.runLine("cd awaited; exec 9<saved; flock 9")
+	waiter := f.startJob(3, "awaited/saved")
+	f.waitForFlockWaiter(waiter)
+	writer.runLine(isBusy + "; cd awaited; touch created; is_busy mv created saved")
+	other.runLine("mv unlocked saved; exec 9<&-")
+	waiter.runLine("true")
+	waiter.finish()
+
+	writer.runLine("exec 9<saved; flock 9")
+	waiter = f.startJob(3, "awaited/saved")
+	f.waitForFlockWaiter(waiter)
+	writer.runLine("mv created saved")
+	writer.finish()
+	waiter.runLine("true")
+}
+
 func testMemberOfWaitingSetIsRenamed(f *fixture) {
 	f.runScript(`cd "$1"; mkdir waiting; touch waiting/first waiting/second`)
-	client, shell := clustertest.Dial(f, f.cluster, 3), f.startJob(3)
-	waitForWaiter := func(job *shellJob) {
-		clustertest.WaitUntil(f, "the job waits for a flock name", func() bool {
-			listing, err := client.ListLocks(f.Context(), loftlock.LockFilter{WaitingOnly: true, Directories: []string{flockFamily}})
-			return err == nil && slices.ContainsFunc(listing.Locks, func(lock loftlock.ListedLock) bool {
-				return slices.Contains(listProcesses(uint32(lock.PID)), int32(job.pid))
-			})
-		})
-	}
+	shell := f.startJob(3)
 	// The set first requests the lower flock name.
 	names := []string{"waiting/first", "waiting/second"}
 	slices.SortFunc(names, func(first, second string) int {
@@ -181,7 +206,7 @@ func testMemberOfWaitingSetIsRenamed(f *fixture) {
 	flocked := f.openFile(f.mounts[0].getPath(names[0]), os.O_RDONLY)
 	f.check(setFlock(flocked, unix.LOCK_EX))
 	set := f.startJob(2, "--write", names[0], "--write", names[1], "--")
-	waitForWaiter(set)
+	f.waitForFlockWaiter(set)
 	shell.runLine(isBusy + "; mv " + names[1] + " waiting/moved")
 	f.check(setFlock(flocked, unix.LOCK_UN))
 	set.runLine("$L run -w60 waiting/moved true")
@@ -191,7 +216,7 @@ func testMemberOfWaitingSetIsRenamed(f *fixture) {
 	writer.runLine("cd waiting; touch created; mv created renamed; touch created; mkfifo " + nested + "/start " + nested + "/stop")
 	nestedResult := writer.startLine(fmt.Sprintf("$L run renamed sh -c 'echo >%[1]s/start; cat %[1]s/stop'", nested))
 	shell.runLine("cat " + nested + "/start")
-	waitForWaiter(writer)
+	f.waitForFlockWaiter(writer)
 	shell.runLine("is_busy mv waiting/created waiting/stolen; status=$?; echo >" + nested + "/stop; [ $status = 0 ]")
 	f.check(f.waitForResult(nestedResult))
 }
