@@ -88,11 +88,28 @@ func sendReply[M peer.Message[M]](d *Directory, hash uint32, receiver view.Membe
 
 // ForwardQuery passes a query to the master that RouteQuery has returned. A move may have created the group, and follows that.
 func (d *Directory) ForwardQuery(master view.MemberID, message peer.QueryMaster) {
-	if message.Target == 0 {
+	isCopyCurrent := master == d.Self && d.HasServiceLease(d.View.Epoch) // a takeover needs the master's demotion
+	switch {
+	case message.Action == peer.ActionDump && !isCopyCurrent:
+		sendDumpResult(d, message.Hash, master, network.Notice, message)
+	case message.Target == 0:
 		network.Send(d.Network, master, message)
-	} else {
+	default:
 		sendResult(d, peer.LookupID{Hash: message.Hash}, master, network.Notice, network.Immediate, message)
 	}
+}
+
+// SendEmptyDump answers a dump for which RouteQuery has returned peer.QueryNoMaster.
+func (d *Directory) SendEmptyDump(query *peer.Query) {
+	sendDumpResult(d, query.Hash, query.Origin, network.Reply, peer.QueryEnd{Token: query.Token, Result: peer.QueryNoMaster})
+}
+
+// sendDumpResult is sendResult with a new round trip to the backup, which shows that no later owner had inherited the shard
+// when the dump arrived. The service lease cannot show that, since a shard also moves without a demotion. Without a copy
+// that it can inherit, the next owner creates or takes over no group before this node has reported or is fenced.
+func sendDumpResult[M peer.Message[M]](d *Directory, hash uint32, receiver view.MemberID, class network.Class, message M) {
+	d.sender.renewBarrier(d.GetShardIndex(hash))
+	sendResult(d, peer.LookupID{Hash: hash}, receiver, class, network.Immediate, message)
 }
 
 // dropResults drops the results of the terms that have ended since the previous view.

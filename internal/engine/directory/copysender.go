@@ -112,6 +112,14 @@ func (s *copySender) advanceBarrier(shardIndex int) {
 	}
 }
 
+// renewBarrier has the results of a shard wait for a new acknowledgement of its backup, even if nothing has changed.
+func (s *copySender) renewBarrier(shardIndex int) {
+	if current := &s.copies[shardIndex]; current.phase == sendingEnded {
+		s.Network.RequestAcknowledgement(current.receiver)
+		s.advanceBarrier(shardIndex)
+	}
+}
+
 // bypassIfSilent has a shard wait for its arbiter in place of a silent backup.
 func (s *copySender) bypassIfSilent(shardIndex int) {
 	current := &s.copies[shardIndex]

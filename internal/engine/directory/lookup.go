@@ -215,7 +215,8 @@ func (d *Directory) canDecideCommit(sender view.MemberID, shard *shardState, ent
 // RouteQuery returns the master and generation for an operator's query, with
 // peer.QueryDone, or else the query's result. A move of a group that does not exist creates it.
 func (d *Directory) RouteQuery(query *peer.Query) (master view.MemberID, generation uint64, result peer.QueryResult) {
-	if !d.getShard(query.Hash).isOpen || !d.Network.HasCredit(query.Target, network.Reply) || query.Target != 0 && !d.canChange(query.Hash) {
+	hasResult := query.Target != 0 || query.Action == peer.ActionDump
+	if !d.getShard(query.Hash).isOpen || !d.Network.HasCredit(query.Target, network.Reply) || hasResult && !d.canChange(query.Hash) {
 		return 0, 0, peer.QueryRetry
 	}
 	shard := d.getShard(query.Hash)

@@ -42,6 +42,8 @@ func (s *Service) findAbsentNode(group arena.Cell, origin view.MemberID) uint32 
 // handleQuery passes a query from the directory to the group's master.
 func (s *Service) handleQuery(_ view.MemberID, message peer.Query) {
 	switch master, generation, result := s.directory.RouteQuery(&message); {
+	case result == peer.QueryNoMaster && message.Action == peer.ActionDump:
+		s.directory.SendEmptyDump(&message)
 	case result != peer.QueryDone:
 		network.Send(s.Network, message.Origin, peer.QueryEnd{Token: message.Token, Result: result, AbsentNode: s.findNodeNumber(master)})
 	case !s.Network.HasCredit(master, network.Notice):

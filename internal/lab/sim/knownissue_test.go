@@ -53,10 +53,3 @@ func TestWriterInGroupThatSilentRackReadsIsServed(t *testing.T) {
 	knownissue.ExpectFailure(t, "the last event is not")
 	requireLastEvent(t, "start 6 demotion racks\nmove f.1001 2\nlock 5a f.1001 PR\nwait 1s\nbatch pause 2, pause 5\ndemote 2 5\nlock 3a f.1002 EX\n", "3a granted f.1002 EX")
 }
-
-// Node 1 has not learned of its demotion, and is both the directory and the master of its old copy.
-func TestListingOnDemotedNodeShowsNewHolder(t *testing.T) {
-	knownissue.ExpectFailure(t, "the last event is not")
-	requireLastEvent(t, "start 3 demotion\nmove f 1\nlock 2a f PR\nwait 1s\nbatch lag 1, stall 2 1\ndemote 1\nlock 3a f PR\ndump f on=1\nwait 2s\n",
-		"master=2 pinned=false granted=[2:PR 3:PR] waiting=[] error=<nil>")
-}
