@@ -28,6 +28,25 @@ The mark takes a bit of the age, which now wraps after 97 days. A converted lock
 
 **Tests.** `TestChangesUnderPathLocks`, `TestRenamedFileStaysLockedAfterEndOfMount`, `TestRenamedFileStaysLockedAfterConversionDownAndUp`, `TestRenamedFileIsFreeBesideNextLockOfItsFirstPath`.
 
+## A restart of the daemon after the mount's end
+
+**Found by** a model-made test. The fix above had caused the first symptom.
+
+**Symptom.** After a mount's crash, a planned restart of the daemon became a shutdown, which killed every job of the node. After a crash of the daemon, the renamed file got a second holder.
+
+**Cause.** The proxies stayed in the ended mount's session, which no process could replay.
+
+**Fix.** A session that has only proxies passes to the daemon's [replay for stopped clients](bug-stopped-client-is-evicted.md) (`daemon/proxy_origin.go`). It is saved at once with the names of the writer's
+locks, and its record names the writer's process. A successor replays it and continues to poll those names. If the saved copy is missing, it evicts all sessions of that process first.
+The saved file has two new optional fields. Adoption by the next mount was not built, since none may be started.
+
+**Cost.** One write of the saved file for each poll that releases a lock. Without the copy, the replay takes up to twice `failure_timeout`.
+
+**Limits.** The session stays the mount's while the writer's own process also holds a `flock` or record lock from it. A planned restart is then a shutdown, as for any such lock, and as in the
+1 to 4 s for which the I/O locks stay. A crash of the daemon drops the proxies of a session that is still the mount's, and under `lease` fencing the writer continues.
+
+**Tests.** `TestRenamedFileStaysLockedAcrossRestartsAfterCrashOfMount`, `TestLostProxyOfCrashedMountEvictsOnlyItsWriter`.
+
 ## Symbolic links
 
 The rename of a directory also moved a link that a locked path traversed, and a link whose target left the mount could be replaced. In both cases the path then led to another holder's file.

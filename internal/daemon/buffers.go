@@ -89,7 +89,7 @@ func (c *client) updateCharges() {
 	charges := clientCharges{
 		deferredBytes: c.deferred.countBytes(),
 		lockBytes: c.pending.countBytes() - int64(c.deferred.count*pendingRequestBytes) +
-			int64(len(c.notifications)*notificationBytes) + c.labels.countBytes() + c.mount.countBytes(),
+			int64(len(c.notifications)*notificationBytes) + c.labels.countBytes() + c.mount.countBytes() + c.proxy.countOriginBytes(),
 	}
 	total := &c.daemon.buffers
 	total.deferredBytes += charges.deferredBytes - c.charges.deferredBytes

@@ -27,6 +27,7 @@ func (d *Daemon) startEviction(sessions []*inheritedSession) {
 	var records []registry.Session
 	var pids []int32
 	renewalTime := d.replay.startTime
+	sessions = d.addOriginSessions(sessions)
 	for _, session := range sessions {
 		session.isEvicted, session.Token = true, 0
 		records, pids = append(records, session.Session), append(pids, session.Process.PID)

@@ -84,6 +84,8 @@ type mountSession struct {
 	blockingHandles map[uint32]time.Duration
 	// lacksHolders is set from the resumption of an advisory session until the mount has named its holders again.
 	lacksHolders bool
+	// isPassingToProxy is set while the record of the session's proxy is being written.
+	isPassingToProxy bool
 }
 
 // The memory of an entry of mount.holders, and of one in a map of a mountSession, with the slack of a map that has just grown.

@@ -112,29 +112,48 @@ func (m *mount) startWatchingHolders() {
 	}()
 }
 
-// watchOrigins releases each lock of origins once its process has given up that name. It runs outside the loop.
+// watchOrigins releases each lock of origins once its process has given up that name, until a proxy has its session.
+// It runs outside the loop.
 func (m *mount) watchOrigins(node uint32, lockspace string, origins map[mountlink.LockID]*mountlink.Origin) {
 	d := m.daemon
-	for len(origins) > 0 && d.ctx.Err() == nil {
-		isHolding := map[int32]bool{} // One query for each such process suffices, since the order is random.
-		for lock, origin := range origins {
-			if isHolding[origin.PID] {
-				continue
+	for len(origins) > 0 {
+		isOpen := map[uint64]bool{}
+		err := d.runInline(func() {
+			for id, session := range m.sessions {
+				isOpen[id] = true
+				session.startPassingToProxy()
 			}
-			dump, err := d.lister.waitForDump(d.ctx, blockerQuery{lockspace: lockspace, name: string(origin.Name), kind: origin.Kind})
-			isHolding[origin.PID] = err != nil || dump.OmittedCount > 0 || slices.ContainsFunc(dump.Granted, func(holder wire.LockEntry) bool {
-				return holder.Node == node && (holder.PID == origin.PID || holder.Sequence == 0)
-			})
-			if !isHolding[origin.PID] {
-				delete(origins, lock)
-				_ = d.runInline(func() { m.releaseHolder(lock) }) // A stopped daemon has no locks.
-			}
+		})
+		if err != nil {
+			return
 		}
-		select {
-		case <-time.After(originPollInterval):
-		case <-d.ctx.Done():
+		maps.DeleteFunc(origins, func(lock mountlink.LockID, _ *mountlink.Origin) bool { return !isOpen[lock.Session] })
+		for _, lock := range findEndedOrigins(d, node, lockspace, origins) {
+			delete(origins, lock)
+			_ = d.runInline(func() { m.releaseHolder(lock) }) // A stopped daemon has no locks.
+		}
+		if !sleepUnlessDone(d.ctx, originPollInterval) {
+			return
 		}
 	}
+}
+
+// findEndedOrigins returns keys of origins whose process has given up that name. It runs outside the loop.
+func findEndedOrigins[Key comparable](d *Daemon, node uint32, lockspace string, origins map[Key]*mountlink.Origin) (ended []Key) {
+	isHolding := map[int32]bool{} // One query for each such process suffices, since the order is random.
+	for key, origin := range origins {
+		if isHolding[origin.PID] {
+			continue
+		}
+		dump, err := d.lister.waitForDump(d.ctx, blockerQuery{lockspace: lockspace, name: string(origin.Name), kind: origin.Kind})
+		isHolding[origin.PID] = err != nil || dump.OmittedCount > 0 || slices.ContainsFunc(dump.Granted, func(holder wire.LockEntry) bool {
+			return holder.Node == node && (holder.PID == origin.PID || holder.Sequence == 0)
+		})
+		if !isHolding[origin.PID] {
+			ended = append(ended, key)
+		}
+	}
+	return ended
 }
 
 // listHolderPIDs returns the processes that took the advisory locks.

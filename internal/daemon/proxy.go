@@ -42,6 +42,8 @@ type proxy struct {
 	// client is nil until the proxy has started, and saved from then on.
 	client *client
 	saved  *registry.SavedSession
+	// origins is nil unless the locks are those of an ended mount (proxy_origin.go).
+	origins *proxyOrigins
 	// locks is indexed by the owner's handles, and requests by its IDs.
 	locks    map[uint32]*proxyLock
 	requests map[uint32]*proxyRequest
@@ -92,11 +94,17 @@ func hashTarget(request *wire.Request, kind int) uint64 {
 
 // addProxy takes the saved locks of session. Its owner can resume only by a claim from then on.
 func (d *Daemon) addProxy(session *inheritedSession) {
+	saved := session.saved
+	p := &proxy{daemon: d, token: saved.ClientToken, session: session, saved: saved, origins: newProxyOrigins(saved.OriginLockspace, saved.Origins)}
+	session.proxy, session.saved = p, nil
+	d.insertProxy(p)
+}
+
+func (d *Daemon) insertProxy(p *proxy) {
 	if d.proxies == nil {
 		d.proxies = map[uint64]*proxy{}
 	}
-	p := &proxy{daemon: d, token: session.saved.ClientToken, session: session, saved: session.saved}
-	d.proxies[p.token], session.proxy, session.saved = p, p, nil
+	d.proxies[p.token] = p
 }
 
 func (p *proxy) startReplay() {
@@ -112,6 +120,9 @@ func (p *proxy) startReplay() {
 	if err := p.decodeReplays(); err != nil {
 		c.closeWithError(err)
 		return
+	}
+	if p.origins != nil {
+		d.goroutines.Go(p.watchOrigins)
 	}
 	if c.requestSession(); !d.hasProxySupervisor {
 		d.hasProxySupervisor = true
@@ -312,7 +323,7 @@ func (d *Daemon) superviseProxies() {
 			if d.ctx.Err() != nil {
 				return
 			}
-			if time.Sleep(time.Millisecond); !p.session.Socket.IsOpen() { // The kernel searches all sockets.
+			if time.Sleep(time.Millisecond); p.origins == nil && !p.session.Socket.IsOpen() { // The kernel searches all sockets.
 				isOwnerRunning[p] = p.session.Process.IsRunning()
 			}
 		}

@@ -168,10 +168,8 @@ func (p *proxy) weakenLocks() (frames []byte) {
 func (p *proxy) transferSession() {
 	d, claim, previous, c := p.daemon, p.claim, p.client, p.claim.client
 	p.claim, c.resumption, c.hasClaimedProxy = nil, resumption{phase: resumptionEnded}, true
-	c.hasSession, c.session, d.sessions[previous.session] = true, previous.session, c
-	c.heldCount, c.pending, c.inFlight, c.notifications = previous.heldCount, previous.pending, previous.inFlight, previous.notifications
-	c.labels = previous.labels
-	previous.hasSession, previous.heldCount, previous.registration = false, 0, unregistered
+	c.takeEngineSession(previous)
+	previous.registration = unregistered
 	previous.close()
 	// A successor that found the proxy's record would wait for its replay in vain, and then evict the owner.
 	d.removeRecord(previous.registrySlot, func() { d.post(claim.confirmResumption) })
@@ -186,6 +184,14 @@ func (p *proxy) transferSession() {
 	for index := range claim.grants {
 		c.sendEvent(&claim.grants[index])
 	}
+}
+
+// takeEngineSession leaves previous without locks.
+func (c *client) takeEngineSession(previous *client) {
+	c.hasSession, c.session, c.daemon.sessions[previous.session] = true, previous.session, c
+	c.heldCount, c.pending, c.inFlight, c.notifications = previous.heldCount, previous.pending, previous.inFlight, previous.notifications
+	c.labels = previous.labels
+	previous.hasSession, previous.heldCount = false, 0
 }
 
 // confirmResumption follows transferSession, once the registry has only the owner's new session.

@@ -7,7 +7,7 @@ import "github.com/lofthouse-pictures/loftlock/internal/wire"
 func (d *Daemon) publishProxyLease() {
 	var socketInodes []uint32
 	for _, p := range d.proxies {
-		if p.isEstablished() {
+		if p.isEstablished() && p.origins == nil {
 			socketInodes = append(socketInodes, p.session.Socket.Inode)
 		}
 	}

@@ -112,8 +112,9 @@ func (d *Daemon) loadInheritedSessions() {
 	for _, session := range d.registry.ListInheritedSessions() {
 		d.replay.reservations.addCount(max(session.Process.PID, 0), 1)
 		inherited := &inheritedSession{Session: session}
-		if session.Socket.Inode != 0 { // Only the socket's close shows that the client has given up.
-			inherited.saved = saved[session.Token]
+		// Only the socket's close shows that the client has given up, unless the locks end with their origins.
+		if found := saved[session.Token]; found != nil && (session.Socket.Inode != 0 || len(found.Origins) > 0) {
+			inherited.saved = found
 		}
 		if inherited.saved != nil {
 			inherited.extraTimeout = max(inherited.saved.FailureTimeout-d.config.FailureTimeout, 0)

@@ -54,6 +54,11 @@ func (d *Daemon) saveStalledClients() {
 			d.needsSave = d.needsSave || c.unreadLeaseCount == stalledLeaseCount
 		}
 	}
+	d.startNeededSave()
+}
+
+// startNeededSave leaves the save to the next lease while an earlier one is pending.
+func (d *Daemon) startNeededSave() {
 	if d.needsSave && d.pendingSaveCount.Load() == 0 {
 		d.needsSave = false
 		d.startSave(false)
@@ -98,6 +103,7 @@ func (d *Daemon) startSave(isFinal bool) <-chan struct{} {
 		saved := registry.SavedSession{Token: c.token, ClientToken: c.token, Replays: replays}
 		if c.proxy != nil {
 			saved.ClientToken, saved.ClientHandles = c.proxy.token, c.proxy.mapClientHandles()
+			remainingBytes -= c.proxy.saveOrigins(&saved)
 		} else {
 			saved.FailureTimeout = d.config.FailureTimeout
 		}

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
@@ -82,4 +84,58 @@ func TestRenamedFileStaysLockedAfterEndOfMount(t *testing.T) {
 		job.finish()
 		shell.runLine("$L run -w30 " + name + " true")
 	}
+}
+
+// crashMountOfWriter kills the mount of node 3, where one job has renamed its locked file to "final". It returns once the
+// daemon has only that job's lock left of the mount's.
+func (f *fixture) crashMountOfWriter() (writer, unrelated *shellJob) {
+	f.Helper()
+	writer, unrelated = f.startJob(3, "partial"), f.startJob(3, "--exact", "unrelated")
+	writer.runLine("touch partial; mv partial final; cd /")
+	unrelated.runLine("cd /")
+	f.check(f.mounts[2].command.Process.Kill())
+	f.waitForExit(f.mounts[2])
+	clustertest.WaitUntil(f, "the registry has no record of the mount", func() bool {
+		return !slices.ContainsFunc(registry.ReadSessions(f.cluster.GetDataDirectory(3)), func(session registry.Session) bool { return session.IsMount })
+	})
+	return writer, unrelated
+}
+
+// restartLastDaemon returns once the replay of node 3 has ended.
+func (f *fixture) restartLastDaemon() {
+	f.Helper()
+	f.check(f.cluster.RestartNode(clustertest.NewContext(f), 3))
+	client := clustertest.Dial(f, f.cluster, 3)
+	_, err := client.Lock(clustertest.NewContext(f), loftlock.Resource{Name: "replayed"}, loftlock.NL)
+	f.check(errors.Join(err, client.Close()))
+}
+
+func TestRenamedFileStaysLockedAcrossRestartsAfterCrashOfMount(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{FailureTimeout: restartOptions.FailureTimeout, Directory: clustertest.CreateMemoryDirectory(t)})
+	writer, unrelated := f.crashMountOfWriter()
+	shell := f.startJob(2)
+	for _, stopDaemon := range []func(int) error{f.cluster.KillNode, f.cluster.TerminateNode} {
+		f.check(stopDaemon(3))
+		f.restartLastDaemon()
+		writer.runLine("true")
+		unrelated.runLine("true")
+		shell.runLine("$L run -n -E9 final true; [ $? = 9 ]")
+	}
+	writer.finish()
+	shell.runLine("$L run -w30 final true")
+}
+
+func TestLostProxyOfCrashedMountEvictsOnlyItsWriter(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{FenceMethod: "lease"})
+	writer, unrelated := f.crashMountOfWriter()
+	f.check(f.cluster.TerminateNode(3))
+	f.check(registry.SaveSessions(f.cluster.GetSocketPath(3), nil))
+	f.restartLastDaemon()
+	if !isClosed(writer.exited) {
+		t.Error("the writer runs after the replay, without the lock of its renamed file")
+	}
+	unrelated.runLine("true")
+	f.startJob(2).runLine("$L run -w30 final true")
 }

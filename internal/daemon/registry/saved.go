@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
 // A file beside the socket has the locks of the sessions whose clients may be unable to replay them.
@@ -25,6 +27,16 @@ type SavedSession struct {
 	Stamp uint64
 	// FailureTimeout bounds the client's last lease. It is zero if this daemon has sent it none.
 	FailureTimeout time.Duration
+	// Origins is empty unless the locks are held on behalf of path locks in OriginLockspace. Its keys are the values of ClientHandles.
+	Origins         map[uint32]SavedOrigin
+	OriginLockspace string
+}
+
+// SavedOrigin is a name that process PID holds.
+type SavedOrigin struct {
+	Name []byte
+	Kind resource.Kind
+	PID  int32
 }
 
 // SaveSessions replaces the file beside socketPath. It is not called concurrently.
