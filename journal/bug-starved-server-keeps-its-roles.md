@@ -10,8 +10,16 @@ With 100 loops and 12 more each second, the coordinator kept its term until four
 - The voters lengthen their election timeouts to 3 s for a slow leader, and a lease needs two of its wake-ups.
 - The rule for late quorum checks ran only after a check of under 1 s, which such a coordinator never has.
 
-Each renewal now has the daemon's lag. A coordinator whose lag is 200 ms, and four times that of another voter, hands over, with or without a recent check. On the same ramp it did so
-16 s before the old one lost its term, and no healthy node was suspended.
+Each renewal now has the daemon's lag. A coordinator whose lag is 120 ms, and four times that of another voter, hands over, with or without a recent check. On the same ramp, still with a threshold
+of 200 ms, it did so 16 s before the old one lost its term, and no healthy node was suspended.
+
+In the simulator, the coordinator's pauses grow from 0.3 to 2.7 s. Of 80 runs each, these suspended a healthy node:
+
+| Growth of each pause, s | 0.1 to 0.3 | 0.4 | 0.5 | 0.7 | 1 |
+|---|---|---|---|---|---|
+| Without the rule | 80 | 80 | 80 | 12 | 16 |
+| From a lag of 200 ms | 0 | 5 | 80 | 12 | 16 |
+| From 120 ms | 0 | 0 | 0 | 0 | 1 |
 
 My first lag was the sum of the timers' delays. The coordinator has several times as many timers, so it handed over in a simulated cluster that was equally slow everywhere, which is how
 [earlier attempts](saturation.md) collapsed. Samples are now weighted by their intervals. No rule for a death reads the lag.
@@ -33,8 +41,8 @@ The costs: a drained server loses its pins and its vote, and the moves delay req
 
 ## What remains
 
-In the last row, requests waited up to 40 s with either version. Those were the starved node's own, and others that had a ticket behind its clients' locks. I suppose that the releases wait
-behind the clients' backlog of requests. Moving roles cannot end that.
+In the last row, requests waited up to 40 s with either version. Those were the starved node's own, and others that had a ticket behind its clients' locks. A release overtakes only
+16 KiB of a client's deferred requests, and otherwise waits in its socket, which is probably the cause. Moving roles cannot end that.
 
 Above 256 members the handover still waits 48 s, since a coordinator's own work can be its lag there, and no drain starts during an overload of the whole cluster. If all voters are starved, no
 successor is faster, so `K/backlog` and `K/rack_fails` remain. `K/overload` is a pause beyond the failure timeout, which nobody can tell from a failure.

@@ -37,7 +37,7 @@ func (s *simulator) isDraining(host *simHost) bool {
 func TestStarvedCoordinatorHandsOverBeforeALeaseEnds(t *testing.T) {
 	t.Parallel()
 	for _, voterCount := range []int{3, 5} {
-		for _, growth := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond} {
+		for _, growth := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond, 500 * time.Millisecond} {
 			runSeeds(t, simOptions{nodeCount: 10, voterCount: voterCount}, func(s *simulator) {
 				starved := s.findCoordinator()
 				s.starveHost(starved, growth, 2700*time.Millisecond, 70*time.Second)

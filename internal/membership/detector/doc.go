@@ -30,8 +30,8 @@
 //  7. Once a verdict has spared several members, an end that fails to reach them loses against one that reaches them.
 //     So a partition between two groups removes only one of them.
 //  8. A server is slow beside another if its lag, the mean recent delay of its timers or its event loop, is four times
-//     as long. From 200 ms, a coordinator that is slow beside a voter hands over, like a late one under rule 3. From 50 ms,
-//     a server that is slow beside most for 8 s, and works mostly as a master, is drained until it has not been slow
+//     as long. From 120 ms, a coordinator that is slow beside a voter hands over, like a late one under rule 3. From 50 ms,
+//     a server that has been slow beside most for 8 s, and works mostly as a master, is drained until it has not been slow
 //     for 10 T. At most a third of the servers are.
 //
 // Those rules count only servers, and only servers are observers or further peers. These apply to workers:

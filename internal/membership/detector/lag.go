@@ -15,7 +15,7 @@ import (
 const (
 	// A server is slow beside another whose lag is lower by lagRatio. A handover is immediate, and so needs more lag
 	// than a drain, which waits for it to last.
-	minHandoverLag, minDrainLag, lagRatio = 200 * time.Millisecond, 50 * time.Millisecond, 4
+	minHandoverLag, minDrainLag, lagRatio = 120 * time.Millisecond, 50 * time.Millisecond, 4
 	// A drain moves only the work as a master, and the server's own requests then all need the network. So
 	// it needs a MasterRate above minMasterRateRatio times the ClientRate.
 	minMasterRateRatio = 2
