@@ -222,3 +222,15 @@ This is a model-made review, by a model that wrote none of the changes. It is ba
 | The simulated load sums effective bytes, and the simulated quorum file has a generation record | They follow the coordinator and the real file |
 | Four known issues and seed 703,058 lose their marks; the simulator checks more dumps; the eviction test has separate assertions and a second case | Stricter |
 | `--no-quorum-file`, allowed fence programs, an existing `literal.##`, prepared fence devices, `supportsRenameFlags`, the handler of SIGHUP, and the guests' scripts | Only the setup changed, or cases were added |
+
+### Later commits, up to cacbd478
+
+This model-made review is also based on reading. Its model wrote only the last change, which therefore has had no second reader.
+
+| Change | Finding |
+|---|---|
+| `TestDumpOnFormerDirectoryShowsNewHolder` replaces the known issue `TestListingOnDemotedNodeShowsNewHolder` | As strict about the holders, with two more cases. The dump may now wait until its node gets the view, where the old test required an answer in 2 s. That is needed: the node had no way to learn of the new master |
+| `TestKilledRunKeepsLocksUntilItsWriterHasExited` has a case with two killed runs | Stricter. The other cases keep `--close` and their order of kills |
+| More signals for the C library's helper, checks of a full source, and a faster starvation of the coordinator; one known issue loses its mark | Stricter |
+| `waitUntilSaved` and `createAutomaticWorkerConfig` are extracted | No condition changed |
+| The simulated quorum file can fail the accesses of single nodes | Unused by the earlier tests, whose random numbers are the same |
