@@ -195,11 +195,19 @@ func (e *enforcer) Readlink(cancel <-chan struct{}, header *fuse.InHeader) ([]by
 	if !isRetry {
 		return e.fileSystem.Readlink(cancel, header)
 	}
-	hold, err := link.call.waitAndHold(e.lifetime, newCaller(cancel, header), link.conflict)
+	request := *link.call
+	request.from = newCaller(cancel, header)
+	hold, err := request.waitAndHold(e.lifetime, request.from, link.conflict)
 	if err != nil {
 		return nil, toStatus(err)
 	}
-	e.calls.getCall(header.Pid).retainUntilFinish(hold.Release, repeatedLookupTimeout)
+	call := e.calls.getCall(header.Pid)
+	if request.hasReplacedDirectory() { // The kernel would resolve the link in the old directory. ESTALE repeats the whole walk.
+		call.finish()
+		call.retainUntilFinish(hold.Release, restartTimeout)
+		return nil, fuse.Status(unix.ESTALE)
+	}
+	call.retainUntilFinish(hold.Release, repeatedLookupTimeout)
 	return []byte(link.call.names[0].name), fuse.OK
 }
 

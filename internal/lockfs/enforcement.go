@@ -73,6 +73,8 @@ type accessCall struct {
 	isNonblocking, isLookup bool
 	// walked is set by addNode.
 	walked walkedName
+	// walkedDirectories has the names that the directories of access had when the request arrived.
+	walkedDirectories []walkedName
 	// hold is that of the running operation, unless the call is exempt.
 	hold *accesslock.Hold
 }
@@ -87,6 +89,7 @@ func (c *accessCall) addDirectory(directory *node) {
 	c.access.Directories, c.access.DirectoryInodes = slices.Grow(c.access.Directories, 12), append(c.access.DirectoryInodes, directory.inode)
 	for ; directory.parent != nil && len(c.access.Directories)-start < maxReopenDepth; directory = directory.parent {
 		c.access.Directories = append(c.access.Directories, accesslock.Entry{Inode: directory.parent.inode, Name: directory.name})
+		c.walkedDirectories = append(c.walkedDirectories, walkedName{entryName: entryName{directory.parent, directory.name}, target: directory})
 	}
 	c.access.Directories = append(c.access.Directories, accesslock.Entry{Inode: c.root.inode})
 	c.access.Directories = append(c.access.Directories, c.accessLocks.GetOuterEntries()...)

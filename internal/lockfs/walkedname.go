@@ -150,7 +150,7 @@ func (c *accessCall) isWalkOutdated(hold *accesslock.Hold, hasWaited bool) bool 
 		return false
 	}
 	if hasWaited {
-		return !hasLookup && c.from.threadID != 0 || !c.leadsTo(walked.entryName, target)
+		return !hasLookup && c.from.threadID != 0 || !c.leadsTo(walked.entryName, target) || c.hasReplacedDirectory()
 	}
 	if state.hasRetainedAccess || c.from.threadID == 0 {
 		return false
@@ -166,6 +166,11 @@ func (c *accessCall) isWalkOutdated(hold *accesslock.Hold, hasWaited bool) bool 
 		return len(c.lockedNodes) == 0 // The truncation for O_TRUNC follows the open.
 	}
 	return call.isChange || !isKnown && hasLookup // The kernel's own opens, as for knfsd, have no path.
+}
+
+// hasReplacedDirectory reports whether one of walkedDirectories has lost its name in the source.
+func (c *accessCall) hasReplacedDirectory() bool {
+	return slices.ContainsFunc(c.walkedDirectories, func(walked walkedName) bool { return !c.leadsTo(walked.entryName, walked.target) })
 }
 
 // hasCurrentLockedName is hasLockedName with the present link count.

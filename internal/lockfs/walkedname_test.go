@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -26,6 +27,7 @@ func TestEnforcementBesideNameChanges(t *testing.T) {
 		"RemovedSecondLink": testRemovedSecondLink, "OpenWithoutName": testOpenWithoutName,
 		"MissingNames": testChangesOfMissingNamesWait, "Bind": testBindBelowEnforcedTree,
 		"RenamedDirectory": testOpenFileFollowsRenamedDirectory, "UncoveredWriters": testHolderIsRefusedFileOfUncoveredWriter,
+		"AppendInReplacedDirectory": testAppendInReplacedDirectory, "MissingNameInReplacedDirectory": testMissingNameInReplacedDirectory,
 	})
 }
 
@@ -92,6 +94,59 @@ func testWaitAfterFailedWait(f *fixture) {
 	saver.finish()
 	f.waitForResults(appended)
 	f.expectContent(f.mounts[0].getPath(directory+"/saved"), "saved\nappended\n")
+}
+
+// The mount cannot tell whether an open has used its restart if the thread's previous call has ended in ENOENT after one.
+func testAppendInReplacedDirectory(f *fixture) {
+	for _, flags := range []int{0, unix.O_CREAT, unix.O_NOFOLLOW} {
+		directory := f.createJobDirectory("mkdir -p shot/v/logs new/logs; touch removed; echo old > shot/v/logs/a; echo new > new/logs/a")
+		remover, publisher := f.startJob(1, "--enforce", directory+"/removed"), f.startJob(3, "--enforce", "--tree", directory+"/shot")
+		remover.runLine("cd " + directory)
+		publisher.runLine("cd " + directory)
+		failed := make(chan error, 1)
+		appended := startOperation(func() error {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			failed <- openAndClose(f.mounts[1].getPath(directory+"/removed"), unix.O_RDONLY)
+			file, err := os.OpenFile(f.mounts[1].getPath(directory+"/shot/v/logs/a"), os.O_WRONLY|os.O_APPEND|flags, 0o644)
+			if err != nil {
+				return err
+			}
+			_, err = file.WriteString("appended\n")
+			return errors.Join(err, file.Close())
+		})
+		f.waitForAccessWaiters(1)
+		remover.runLine("rm removed")
+		remover.finish()
+		f.expectError("open", f.waitForResult(failed), unix.ENOENT)
+		f.waitForAccessWaiters(1)
+		publisher.runLine("mv shot/v old; mv new shot/v")
+		publisher.finish()
+		f.waitForResults(appended)
+		f.expectContent(f.mounts[0].getPath(directory+"/shot/v/logs/a"), "new\nappended\n")
+		f.expectContent(f.mounts[0].getPath(directory+"/old/logs/a"), "old\n")
+	}
+}
+
+func testMissingNameInReplacedDirectory(f *fixture) {
+	for node := 1; node <= 2; node++ {
+		for _, removal := range []string{"rm -r shot/v", "mv shot/v old"} {
+			directory := f.createJobDirectory("mkdir -p shot/v/geo new/geo/d; printf new > new/geo/a; touch new/geo/b")
+			geo := f.mounts[node-1].getPath(directory) + "/shot/v/geo/"
+			job := f.startJob(1, "--enforce", "--tree", directory+"/shot")
+			job.runLine("cd " + directory)
+			results := []<-chan error{
+				f.startRead(geo + "a"),
+				startOperation(func() error { return unix.Stat(geo+"a", new(unix.Stat_t)) }),
+				startOperation(func() error { return os.Truncate(geo+"b", 0) }),
+				startOperation(func() error { return openAndClose(geo+"d/created", unix.O_CREAT|unix.O_WRONLY) }),
+			}
+			f.waitForAccessWaiters(len(results))
+			job.runLine(removal + "; mv new shot/v")
+			job.finish()
+			f.waitForResults(results...)
+		}
+	}
 }
 
 // expectTreeInUse expects an open file to block an enforced lock on tree.
