@@ -24,5 +24,7 @@ enforced locks in succession replace its file. So can any `open` that has used i
 If the repeated call has no final request, as for `stat`, the next enforced lock waits up to 1 s for it.
 
 **Open.** Only a wait starts the check of the directories, so it misses a walk that stalls between two components for the whole of a replacement. It does not cover a symbolic link that a waiting `stat` has already followed.
+On the holder's own node, a call can still get `ENOENT` if the holder removes the directory before it moves the new one in: 21 calls beside 115 such replacements and 4,263 appends, and none on the two other nodes.
+Linux probably finds the directory removed during the walk, and then sends no lookup. If the holder renamed the old directory first, no call failed beside 109 replacements and 4,076 appends. Neither run lost an append.
 
 **Tests.** `TestEnforcementBesideNameChanges`: `AppendsBesideSaves`, `WaitAfterFailedWait`, `AppendInReplacedDirectory`, `MissingNameInReplacedDirectory`, `RemovedSecondLink`, `OpenWithoutName`.
