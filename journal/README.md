@@ -153,6 +153,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 - [Fourth independent check](independent-check-4.md)
 - [The check after the fixes](independent-check-5.md)
 - [A model-made check of the promises, from 050ec24 to c7b9a15](independent-check-6.md)
+- [Two recorded checks of the promises](independent-check-7.md)
 - [The independent check](independent-check.md)
 - [File locks, intermittent load and delegation in the black-box test](independent-file-locks.md)
 - [The local cluster](local-cluster.md)
