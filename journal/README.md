@@ -61,6 +61,7 @@ names; the [manual](../README.md#documentation) describes the present. The files
 ## Membership and fencing
 
 - [What a view costs](cost-of-a-view.md)
+- [What the fixes since 09267677 cost](cost-of-the-fixes.md)
 - [Why a missing machine does not count as fenced](deleted-machines.md)
 - [Deciding demotions](demotion-membership.md)
 - [One failure detector](failure-detector.md)
